@@ -14,10 +14,10 @@ public interface Memory {
   default void prepare(long position, long length) {}
 
   /**
-   * Pulls bytes into the processor's cache. The waits of calls in quick succession overlap. The
-   * result means nothing, but unless it is kept nothing is fetched.
+   * Pulls ranges into the processor's cache, all at once. The result means nothing, but unless it
+   * is kept nothing is fetched.
    */
-  default int prefetch(long position, int length) {
+  default int prefetch(long[] positions, int[] lengths, int count) {
     return 0;
   }
 }

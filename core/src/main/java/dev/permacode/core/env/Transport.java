@@ -27,9 +27,14 @@ public interface Transport {
   }
 
   /** Whether its connections outlast its user, so that the next finds them open. */
-default boolean keepsConnections() { return false; }
+  default boolean keepsConnections() {
+    return false;
+  }
 
-/** The receiving side. It runs on a network thread, so it must not block. */
+  /** Sets about connecting, so that a small call which comes later finds that done. */
+  default void prepare(Address to) {}
+
+  /** The receiving side. It runs on a network thread, so it must not block. */
   @FunctionalInterface
   interface Handler {
     CompletableFuture<byte[]> handle(byte[] request);

@@ -26,7 +26,7 @@ public record Keys(Shapes shapes, Strings list) {
     if (kernel != null) {
       kernel.unpack(list, into);
     } else {
-      new KeyUnpacker(this).unpackAll(into);
+      KeyUnpacker.unpack(this, into);
     }
   }
 }

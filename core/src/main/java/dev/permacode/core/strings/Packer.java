@@ -11,7 +11,7 @@ public final class Packer {
 
   private static final int SMALL_TABLE_BYTES = 512;
 
-private final Shapes table;
+  private final Shapes table;
   private final Strings keys;
   private final int[] chosen;
   private final int from;
@@ -105,11 +105,11 @@ private final Shapes table;
   }
 
   /** Like {@link #block}, unless the strings are so few that they will be packed again anyway. */
-byte[] blockToKeep() {
-return table.encoded.length <= SMALL_TABLE_BYTES ? asItIs() : block();
-}
+  byte[] blockToKeep() {
+    return table.encoded.length <= SMALL_TABLE_BYTES ? asItIs() : block();
+  }
 
-private int tagOf(int index) {
+  private int tagOf(int index) {
     return keys.bytes()[keys.start(chosen[index])] & 0xFF;
   }
 

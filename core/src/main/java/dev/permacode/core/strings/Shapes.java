@@ -26,7 +26,8 @@ public final class Shapes {
   private static final Map<ByteBuffer, Shapes> PARSED = new ConcurrentHashMap<>();
 
   /** Each of a load's writers has a table or two. One takes up to 10 KB. */
-private static final int MAX_PARSED = (int) Math.max(256, Math.min(2048, Runtime.getRuntime().maxMemory() >> 19));
+  private static final int MAX_PARSED =
+      (int) Math.max(256, Math.min(2048, Runtime.getRuntime().maxMemory() >> 19));
 
   final Shape[] shapes;
 

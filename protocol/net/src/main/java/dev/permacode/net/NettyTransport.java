@@ -118,6 +118,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return reply;
   }
 
+  @Override
+  public void prepare(Address to) {
+    try {
+      leastBusy(new Route(to, Lane.SMALL)).keepOpen();
+    } catch (ChannelException | PermacodeException aCallWillSay) {
+      // Nobody is waiting yet.
+    }
+  }
+
   private void send(
       Route route, Frame.Kind kind, List<byte[]> body, CompletableFuture<byte[]> reply) {
     try {

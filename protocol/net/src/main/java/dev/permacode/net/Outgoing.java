@@ -79,6 +79,23 @@ final class Outgoing extends Connection {
         });
   }
 
+  /** A peer soon closes a connection that has never been used. May be called from any thread. */
+  void keepOpen() {
+    if (expiry == null) {
+      onLoop(
+          () -> {
+            keepForAWhile();
+            send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
+          });
+    }
+  }
+
+  private void keepForAWhile() {
+    if (expiry == null && channel.isOpen()) {
+      retireUnlessUsedAgain();
+    }
+  }
+
   private void giveUp(Frame.Header request) {
     if (writer.withdraw(request)) {
       unanswered--;
@@ -88,9 +105,7 @@ final class Outgoing extends Connection {
   }
 
   private void start(Frame frame) {
-    if (expiry == null && channel.isOpen()) {
-      retireUnlessUsedAgain();
-    }
+    keepForAWhile();
     idleSeconds = 0;
     unanswered++;
     send(frame);

@@ -38,10 +38,17 @@ public final class SharedTransport implements Transport, AutoCloseable {
   }
 
   @Override
-public boolean keepsConnections() { return true; }
+  public boolean keepsConnections() {
+    return true;
+  }
 
-@Override
-public void close() {
+  @Override
+  public void prepare(Address to) {
+    connections.prepare(to);
+  }
+
+  @Override
+  public void close() {
     isClosed = true;
     for (CompletableFuture<byte[]> reply : open.values()) {
       reply.completeExceptionally(PermacodeException.unavailable("This client has been closed."));

@@ -103,6 +103,7 @@ final class Lookup {
     for (Probe probe : probes) {
       index.want(probe.run, wanted, probe.from, probe.to, ranges);
     }
+    ranges.prefetch();
     cache.fetch(ranges, priority);
     for (Probe probe : probes) {
       int before = matches.count();
@@ -145,6 +146,7 @@ final class Lookup {
         wantCells(group, hashes);
       }
     }
+    ranges.prefetch();
     cache.fetch(ranges, priority);
     for (Group group : groups) {
       if (group.run.isExact()) {

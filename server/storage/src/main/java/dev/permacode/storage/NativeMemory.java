@@ -85,11 +85,21 @@ record NativeMemory(MemorySegment bytes) implements Memory {
     }
   }
 
+  /**
+   * One byte of each comes first. The less there is between two loads, the more of them overlap.
+   */
   @Override
-  public int prefetch(long position, int length) {
-    int sum = bytes.get(JAVA_BYTE, position + length - 1);
-    for (int at = 0; at < length - 1; at += CACHE_LINE_BYTES) {
-      sum += bytes.get(JAVA_BYTE, position + at);
+  public int prefetch(long[] positions, int[] lengths, int count) {
+    MemorySegment all = bytes;
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += all.get(JAVA_BYTE, positions[i] + lengths[i] - 1);
+    }
+    for (int i = 0; i < count; i++) {
+      long first = positions[i];
+      for (int at = 0, last = lengths[i] - 1; at < last; at += CACHE_LINE_BYTES) {
+        sum += all.get(JAVA_BYTE, first + at);
+      }
     }
     return sum;
   }

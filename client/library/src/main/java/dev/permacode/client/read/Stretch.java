@@ -12,13 +12,17 @@ record Stretch(int shard, int from, int to) implements Router.Parcel {
     return to - from;
   }
 
-  /** The places of all of the stretches' members, in order. */
-  static int[] places(List<Stretch> stretches) {
+  private static int total(List<Stretch> stretches) {
     int total = 0;
     for (Stretch stretch : stretches) {
       total += stretch.count();
     }
-    int[] places = new int[total];
+    return total;
+  }
+
+  /** The places of all of the stretches' members, in order. */
+  static int[] places(List<Stretch> stretches) {
+    int[] places = new int[total(stretches)];
     int next = 0;
     for (Stretch stretch : stretches) {
       for (int place = stretch.from; place < stretch.to; place++) {
@@ -30,7 +34,7 @@ record Stretch(int shard, int from, int to) implements Router.Parcel {
 
   /** The shard of each of those members. */
   static int[] shards(List<Stretch> stretches) {
-    int[] shards = new int[stretches.stream().mapToInt(Stretch::count).sum()];
+    int[] shards = new int[total(stretches)];
     int filled = 0;
     for (Stretch stretch : stretches) {
       Arrays.fill(shards, filled, filled + stretch.count(), stretch.shard);

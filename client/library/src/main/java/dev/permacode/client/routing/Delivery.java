@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -30,6 +31,8 @@ import java.util.stream.Collectors;
 /** One call of {@link Router#deliver}. What fails is sent again without waiting for the rest. */
 final class Delivery<P extends Parcel> {
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
+
+  private static final int FEW_KEYS = 1024;
 
   /** Failures that another replica may not have. */
   private static final Set<Kind> LOCAL =
@@ -94,10 +97,7 @@ final class Delivery<P extends Parcel> {
     CompletableFuture<?> news() {
       return secondTry.isEmpty()
           ? call.future()
-          : CompletableFuture.anyOf(
-              call.future(),
-              CompletableFuture.allOf(
-                  secondTry.stream().map(Trip::news).toArray(CompletableFuture<?>[]::new)));
+          : CompletableFuture.anyOf(call.future(), newsOfAll(secondTry));
     }
 
     boolean isOvertaken() {
@@ -164,9 +164,20 @@ final class Delivery<P extends Parcel> {
     Duration pause = LOOK_EVERY;
     if (oldest.mayTryTwice) {
       Duration soon = Collections.max(List.of(soonestSecondTry, oldest.call.age().dividedBy(2)));
-      pause = Collections.min(List.of(pause, soon));
+      Duration untilLate = router.secondTries.delayFor(oldest.keys).minus(oldest.call.age());
+      pause = Collections.min(List.of(pause, Collections.max(List.of(soon, untilLate))));
+    }
+    if (oldest.mayTryTwice && oldest.keys <= FEW_KEYS) {
+      // Waking costs more than taking in such an answer, so it is done once for all.
+      scheduler.await(newsOfAll(open), pause);
+      return List.copyOf(open);
     }
     return scheduler.await(oldest.news(), pause) ? List.of(oldest) : List.copyOf(open);
+  }
+
+  private CompletableFuture<?> newsOfAll(Collection<Trip> trips) {
+    return CompletableFuture.allOf(
+        trips.stream().map(Trip::news).toArray(CompletableFuture<?>[]::new));
   }
 
   private void look(Trip trip) {

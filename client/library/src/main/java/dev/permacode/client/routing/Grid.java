@@ -2,6 +2,7 @@ package dev.permacode.client.routing;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
@@ -30,12 +31,12 @@ public final class Grid {
   private static final long MAX_WEIGHT_PER_NODE = 128 << 10;
 
   /** A writer reaches up to so many groups of nodes directly. A new peer costs it 5 ms. */
-private static final int MOST_GROUPS = 2;
+  private static final int MOST_GROUPS = 2;
 
-/** A peer then costs only two calls, and a slow relay would hold up its whole row and column. */
-private static final int MOST_GROUPS_IF_CONNECTED = 16;
+  /** A peer then costs only two calls, and a slow relay would hold up its whole row and column. */
+  private static final int MOST_GROUPS_IF_CONNECTED = 16;
 
-private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -56,8 +57,19 @@ private static final Duration LOOK_EVERY = Duration.ofMillis(100);
     this.liveness = liveness;
     this.width = Tree.widthFor(nodes, 1);
     this.row = writer % width;
-    boolean connected = shardMap.context.transport().keepsConnections();
-this.worthwhile = writers >= fanOut && nodes > (connected ? MOST_GROUPS_IF_CONNECTED : MOST_GROUPS) * fanOut;
+    Transport transport = shardMap.context.transport();
+    int mostGroups = transport.keepsConnections() ? MOST_GROUPS_IF_CONNECTED : MOST_GROUPS;
+    this.worthwhile = writers >= fanOut && nodes > mostGroups * fanOut;
+    if (writers >= fanOut && !worthwhile) {
+      // While the rows are read. Later, a probe would wait for its handshake behind all of the
+      // strings.
+      scheduler.execute(
+          () ->
+              shardMap.topology().members().stream()
+                  .filter(it -> !it.draining() && it.address().port() != 0)
+                  .map(Member::address)
+                  .forEach(transport::prepare));
+    }
   }
 
   /** Whether to send work of this size through the grid. Once the answer is no, it stays no. */

@@ -1,6 +1,7 @@
 package dev.permacode.server.relay;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Call;
@@ -11,7 +12,6 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.server.replica.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -59,24 +59,41 @@ public final class Junction {
               new NodeRequest.Merged(stops.stream().map(Stop::request).toList());
           calls.put(node, membership.call(node, merged));
         });
-    awaitAllButStragglers(calls.values());
+    awaitAllButTheSilent(calls);
     IdentityHashMap<Stop, byte[]> replies = new IdentityHashMap<>();
     calls.forEach((node, call) -> shareOut(call, byNode.getOrDefault(node, List.of()), replies));
     return replies;
   }
 
-  /** The last quarter get as long again, so that a frozen node doesn't hold up its column. */
-  private void awaitAllButStragglers(Collection<Call<Reply.Blocks>> calls) {
+  /**
+   * A frozen node must not hold up its column. One that is only slow is waited for, since its
+   * writers would each connect to it and send it all again.
+   */
+  private void awaitAllButTheSilent(Map<Integer, Call<Reply.Blocks>> calls) {
     long startNanos = scheduler.nanoTime();
+    Deadline deadline = new Deadline(scheduler, Bundle.PATIENCE.dividedBy(2));
     Signal answered = new Signal(scheduler);
-    calls.forEach(call -> answered.raiseAfter(call.future()));
-    answered.await(
-        () -> calls.stream().filter(Call::isDone).count() >= 3L * calls.size() / 4,
-        Bundle.PATIENCE.dividedBy(2));
-    scheduler.await(
+    calls.values().forEach(call -> answered.raiseAfter(call.future()));
+    CompletableFuture<?> all =
         CompletableFuture.allOf(
-            calls.stream().map(Call::future).toArray(CompletableFuture<?>[]::new)),
-        Collections.max(List.of(LEAST_FOR_STRAGGLERS, scheduler.since(startNanos))));
+            calls.values().stream().map(Call::future).toArray(CompletableFuture<?>[]::new));
+    answered.await(
+        () -> calls.values().stream().filter(Call::isDone).count() >= 3L * calls.size() / 4,
+        deadline.left());
+    for (boolean alive = true; alive && !all.isDone() && !deadline.passed(); ) {
+      Duration pause = Collections.max(List.of(LEAST_FOR_STRAGGLERS, scheduler.since(startNanos)));
+      if (scheduler.await(all, pause.dividedBy(4))) {
+        return;
+      }
+      List<Call<Reply.Vitals>> probes =
+          calls.entrySet().stream()
+              .filter(call -> !call.getValue().isDone())
+              .map(call -> membership.call(call.getKey(), new NodeRequest.Probe()))
+              .toList();
+      scheduler.await(all, pause.multipliedBy(3).dividedBy(4));
+      probes.forEach(Call::cancel);
+      alive = probes.stream().noneMatch(probe -> probe.future().isCompletedExceptionally());
+    }
   }
 
   private static void shareOut(

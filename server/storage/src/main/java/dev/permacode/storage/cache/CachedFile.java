@@ -182,13 +182,8 @@ public final class CachedFile implements Disk.File {
     pages.remove(keyAt(position), keyAt(position + length + PAGE_BYTES - 1));
   }
 
-  /**
-   * Pulls those of a few bytes that are cached into the processor's cache. The waits of calls in
-   * quick succession overlap. The result means nothing, but unless it is kept nothing is fetched.
-   */
-  public int prefetch(long position, int length) {
-    int inFirst = Math.min(length, PAGE_BYTES - inPage(position));
-    return length <= 0 ? 0 : pages.prefetch(keyAt(position), inPage(position), inFirst);
+  PageTable pages() {
+    return pages;
   }
 
   /** What is written enters the cache, since copies, checks and the next loads will read it. */

@@ -87,6 +87,11 @@ final class EvictionOrder {
     }
   }
 
+  /** Reads what {@link #markUsed} and {@link #isAtLeast} will. */
+  int prefetch(int frame) {
+    return tiers[frame] + (used[frame] ? 1 : 0);
+  }
+
   boolean isAtLeast(int frame, Tier tier) {
     return tiers[frame] >= rank(tier);
   }

@@ -126,10 +126,29 @@ final class PageTable {
     return evictions.getAcquire(frame) == before;
   }
 
-  /** See {@link Memory#prefetch}. */
-  int prefetch(long key, int at, int length) {
-    int frame = find(key);
-    return frame == NONE ? 0 : memory.prefetch(startOf(frame) + at, length);
+  /**
+   * See {@link Memory#prefetch}. The table's own entries are fetched too, a step at a time for all.
+   *
+   * @param positions in their pages. It overwrites them, and the lengths.
+   */
+  int prefetch(long[] wanted, long[] positions, int[] lengths, int count) {
+    int[] frames = new int[count];
+    for (int i = 0; i < count; i++) {
+      frames[i] = buckets.getPlain(bucketOf(wanted[i]));
+    }
+    int sum = 0;
+    for (int frame : frames) {
+      sum += (int) keys.getPlain(frame) + evictions.getPlain(frame) + order.prefetch(frame);
+    }
+    int cached = 0;
+    for (int i = 0; i < count; i++) {
+      int frame = keys.getPlain(frames[i]) == wanted[i] ? frames[i] : find(wanted[i]);
+      if (frame != NONE) {
+        positions[cached] = startOf(frame) + positions[i];
+        lengths[cached++] = lengths[i];
+      }
+    }
+    return sum + memory.prefetch(positions, lengths, cached);
   }
 
   /** Like {@link #raise}, and gives the page a second chance. */

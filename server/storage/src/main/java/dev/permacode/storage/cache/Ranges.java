@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 
 /** Ranges of files' bytes, in any order and with any repeats. Reusable; not thread-safe. */
 public final class Ranges {
+  private static final int MOST_PREFETCHED = 1024;
+
   private CachedFile[] files = new CachedFile[16];
   private long[] positions = new long[files.length];
   private int[] lengths = new int[files.length];
@@ -49,17 +51,27 @@ public final class Ranges {
     count = 0;
   }
 
-  /** See {@link CachedFile#prefetch}. For no more ranges than the processor's caches hold. */
+  /**
+   * Pulls the short ranges into the processor's cache, so that their waits overlap, unless they are
+   * more than it holds. The processor fetches long ones ahead by itself.
+   */
   public void prefetch() {
-    // One byte of each comes first. The less there is between them, the more overlap.
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += files[i].prefetch(positions[i], 1);
+    if (count == 0 || count > MOST_PREFETCHED) {
+      return;
     }
+    long[] keys = new long[2 * count];
+    long[] starts = new long[keys.length];
+    int[] parts = new int[keys.length];
+    int filled = 0;
     for (int i = 0; i < count; i++) {
-      sum += files[i].prefetch(positions[i], lengths[i]);
+      long end = positions[i] + (lengths[i] <= PAGE_BYTES / 2 ? lengths[i] : 0);
+      for (long at = positions[i]; at < end; at += parts[filled++]) {
+        keys[filled] = files[i].keyAt(at);
+        starts[filled] = at & (PAGE_BYTES - 1);
+        parts[filled] = (int) Math.min(end - at, PAGE_BYTES - starts[filled]);
+      }
     }
-    sink = sum;
+    sink = files[0].pages().prefetch(keys, starts, parts, filled);
   }
 
   /** How many pages the ranges touch, counting repeats. */

@@ -58,8 +58,10 @@ public final class Grid {
     this.width = Tree.widthFor(nodes, 1);
     this.row = writer % width;
     Transport transport = shardMap.context.transport();
-    int mostGroups = transport.keepsConnections() ? MOST_GROUPS_IF_CONNECTED : MOST_GROUPS;
-    this.worthwhile = writers >= fanOut && nodes > mostGroups * fanOut;
+    this.worthwhile =
+        writers >= fanOut
+            && nodes
+                > fanOut * (transport.keepsConnections() ? MOST_GROUPS_IF_CONNECTED : MOST_GROUPS);
     if (writers >= fanOut && !worthwhile) {
       // While the rows are read. Later, a probe would wait for its handshake behind all of the
       // strings.

@@ -30,13 +30,18 @@ name_sockets() {
   socket_prefix=/tmp/permacode-$EUID/${cluster//[^A-Za-z0-9.]/-}
 }
 
-# Sets socket, or fails if the command is to do its own work. --memory sizes a process of its own.
+# Sets socket and leaves an offer beside it, or fails if the command is to do its own work.
+# --memory sizes a process of its own.
 find_idle_worker() {
   [[ ${1:-} =~ ^($HANDED_OVER)$ && -z ${PERMACODE_LOCAL:-} && ! " $* " =~ \ --(local|memory)[\ =] ]] || return
   name_sockets "$@"
   [[ -O ${socket_prefix%/*} && ! -L ${socket_prefix%/*} ]] || return
-  for socket in "$socket_prefix".*.idle; do
-    [[ ! -S $socket || ! -O $socket ]] || return 0
+  local idle
+  for idle in "$socket_prefix".*.idle; do
+    socket=${idle%.idle}.socket offer=${idle%.idle}.offer-$$
+    if [[ -S $socket && -O $socket ]] && { true >"$offer"; } 2>/dev/null; then
+      return 0
+    fi
   done
   return 1
 }

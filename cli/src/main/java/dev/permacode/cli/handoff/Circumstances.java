@@ -64,6 +64,17 @@ record Circumstances(Path process, Map<String, String> environment, Map<String, 
     return status.containsKey("Umask") && status.containsKey("ShdPnd");
   }
 
+  /** A front's arguments, with those of its JVM. */
+  List<String> commandLine() throws IOException {
+    List<String> words =
+        List.of(new String(Files.readAllBytes(process.resolve("cmdline")), UTF_8).split("\0", -1));
+    return words.subList(0, words.size() - 1);
+  }
+
+  boolean isAlive() {
+    return Files.exists(process.resolve("cwd"));
+  }
+
   int umask() {
     return Integer.parseInt(Objects.requireNonNull(status.get("Umask")), 8);
   }

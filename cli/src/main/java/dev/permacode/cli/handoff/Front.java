@@ -24,15 +24,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The process that bin/permacode starts when a worker is idle. It hands over the command, and then
- * only carries streams and signals. Every class that it loads delays every command, so it has no
- * lambdas and no libraries.
+ * The process that bin/permacode starts when a worker is idle. The worker begins the command while
+ * this JVM is still starting, and it only carries streams and signals. A short command waits for
+ * every class that it loads, so it has no lambdas and no libraries.
  */
 public final class Front {
   private static final long NANOS_BETWEEN_LOOKS = 50_000_000;
@@ -43,8 +42,9 @@ public final class Front {
   private final String[] arguments;
   private final Wire wire;
 
-  /** Set by whichever comes first: the worker's acceptance, or the end of the wait for it. */
-  private final AtomicBoolean decided = new AtomicBoolean();
+  private final Path offer = Path.of(System.getProperty("permacode.offer"));
+  private boolean isWithdrawn;
+  private volatile boolean isConnected;
 
   private volatile String advice = "";
 
@@ -58,57 +58,60 @@ public final class Front {
     try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {
       Front front = new Front(arguments, new Wire(channel));
       front.new Watch().start();
-      if (front.isAccepted(channel, socket)) {
+      try {
+        front.connect(channel, socket);
         Runtime.getRuntime().halt(front.serve());
+      } catch (IOException declinedOrEnded) {
+        if (!front.withdraw()) {
+          String cause = "The worker that was running this command has ended. Its log may say why.";
+          Runtime.getRuntime().halt(front.cutShort(cause));
+        }
       }
     }
     Libc.relaunch(List.of(arguments));
   }
 
-  private boolean isAccepted(SocketChannel channel, Path socket) throws IOException {
+  /** Whoever deletes the offer runs the command. Returns whether this process has. */
+  private synchronized boolean withdraw() throws IOException {
+    isWithdrawn |= Files.deleteIfExists(offer);
+    return isWithdrawn;
+  }
+
+  private void connect(SocketChannel channel, Path socket) throws IOException {
     try {
       channel.connect(UnixDomainSocketAddress.of(socket));
-      wire.send(
-          Kind.OFFER,
-          String.join(
-              "\0",
-              Files.readSymbolicLink(Path.of("/proc/self")).toString(),
-              Files.readSymbolicLink(Path.of("/proc/self/ns/pid")).toString(),
-              System.getProperty("permacode.terminal", "false"),
-              String.join("\0", arguments)));
-      return wire.receive().kind == Kind.ACCEPT && !decided.getAndSet(true);
     } catch (ConnectException workerWasKilled) {
       Files.deleteIfExists(socket);
-      return false;
-    } catch (IOException busyOrSilent) {
-      return false;
+      throw workerWasKilled;
     }
+    wire.send(
+        Kind.OFFER,
+        String.join(
+            "\0",
+            Files.readSymbolicLink(Path.of("/proc/self")).toString(),
+            Files.readSymbolicLink(Path.of("/proc/self/ns/pid")).toString()));
+    isConnected = true;
   }
 
   /** Returns the command's exit status. */
-  private int serve() {
+  private int serve() throws IOException {
     Pump output = new Pump(FileDescriptor.out);
     Pump error = new Pump(FileDescriptor.err);
-    try {
-      wire.send(Kind.ACCEPT, "");
-      output.start();
-      error.start();
-      while (true) {
-        Message message = wire.receive();
-        switch (message.kind) {
-          case READ -> new Feeder().start();
-          case OUTPUT -> output.queue.add(message);
-          case ERROR -> error.queue.add(message);
-          case ADVICE -> advice = message.text();
-          case ANY_SIGNAL -> wire.send(Kind.ANY_SIGNAL, askedToStop() ? "yes" : "");
-          case EXIT -> {
-            return Integer.parseInt(message.text());
-          }
-          default -> throw new IOException("not a worker's message");
+    output.start();
+    error.start();
+    while (true) {
+      Message message = wire.receive();
+      switch (message.kind) {
+        case READ -> new Feeder().start();
+        case OUTPUT -> output.queue.add(message);
+        case ERROR -> error.queue.add(message);
+        case ADVICE -> advice = message.text();
+        case ANY_SIGNAL -> wire.send(Kind.ANY_SIGNAL, askedToStop() ? "yes" : "");
+        case EXIT -> {
+          return Integer.parseInt(message.text());
         }
+        default -> throw new IOException("declined");
       }
-    } catch (IOException workerEnded) {
-      return cutShort("The worker that was running this command has ended. Its log may say why.");
     }
   }
 
@@ -154,9 +157,10 @@ public final class Front {
   private final class Watch extends Helper {
     @Override
     void work() throws IOException, InterruptedException {
-      for (int look = 0; !decided.get() || !askedToStop(); look++) {
-        if (look == LOOKS_FOR_ACCEPTANCE && !decided.getAndSet(true)) {
+      for (int look = 0; Files.exists(offer) || !askedToStop() || !isConnected; look++) {
+        if (look == LOOKS_FOR_ACCEPTANCE && withdraw()) {
           wire.close();
+          return;
         }
         LockSupport.parkNanos(NANOS_BETWEEN_LOOKS);
       }

@@ -9,28 +9,34 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.support.BlockOutput;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 
 /** A {@link Front}, as the command that runs for it in a worker sees it. */
 final class FrontCaller implements Caller, AutoCloseable {
   private static final int BLOCK_BYTES = 1 << 20;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
   private static final String GONE = "the command has ended";
 
-  private final Wire wire;
+  private final CompletableFuture<Wire> wire = new CompletableFuture<>();
   private final KeptConnections connections;
   private final boolean hasTerminal;
   private final Path temporaryFolder;
@@ -43,20 +49,26 @@ final class FrontCaller implements Caller, AutoCloseable {
   private boolean isGone;
   private volatile OutputStream input = OutputStream.nullOutputStream();
 
-  FrontCaller(Wire wire, KeptConnections connections, boolean hasTerminal, Path temporaryFolder) {
+  FrontCaller(KeptConnections connections, boolean hasTerminal, Path temporaryFolder) {
     this.connections = connections;
-    this.wire = wire;
+
     this.hasTerminal = hasTerminal;
     this.temporaryFolder = temporaryFolder;
   }
 
+  /** Until then, all that the command asks of the front waits. */
+  void attach(Wire connected) throws IOException {
+    if (!wire.complete(connected)) {
+      connected.close();
+    }
+  }
+
   /** Returns when the front has gone. That, like a signal, runs {@code stop}. */
-  void listen(Runnable start, Runnable stop) {
-    try {
+  void listen(BooleanSupplier isAlive, Runnable stop) {
+    try (Wire connected = awaitWire(isAlive)) {
       while (true) {
-        Message message = wire.receive();
+        Message message = connected.receive();
         switch (message.kind) {
-          case ACCEPT -> start.run();
           case SIGNAL -> stop.run();
           case INPUT -> take(message.bytes);
           default -> answer(message.kind, message.text());
@@ -66,6 +78,16 @@ final class FrontCaller implements Caller, AutoCloseable {
       close();
       stop.run();
     }
+  }
+
+  private Wire awaitWire(BooleanSupplier isAlive) throws IOException {
+    SystemScheduler clock = new SystemScheduler();
+    while (!clock.await(wire, BETWEEN_LOOKS)) {
+      if (!isAlive.getAsBoolean() && wire.cancel(false)) {
+        throw new EOFException();
+      }
+    }
+    return wire.join();
   }
 
   private void take(byte[] bytes) {
@@ -103,8 +125,8 @@ final class FrontCaller implements Caller, AutoCloseable {
       sender.execute(
           () -> {
             try {
-              wire.send(kind, ByteBuffer.wrap(bytes));
-            } catch (IOException frontEnded) {
+              wire.join().send(kind, ByteBuffer.wrap(bytes));
+            } catch (IOException | CancellationException frontEnded) {
               close();
             }
           });

@@ -6,6 +6,8 @@ import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Terminal;
 import dev.permacode.cli.support.Times;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.support.IdleHeap;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Locations;
@@ -19,8 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntBiFunction;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -36,15 +38,25 @@ public final class LocalWorker implements Closeable {
   /** How long a worker that is told to stop lets its command go on. */
   private static final Duration TO_FINISH = Duration.ofSeconds(20);
 
+  /** The launcher turns into the front a moment after its offer. */
+  private static final int LOOKS_FOR_JAVA = 100;
+
+  private static final long NANOS_BETWEEN_LOOKS = 200_000;
+
   private final Circumstances own = Circumstances.of("self");
   private final Map<String, String> traits = own.traits();
   private final Map<String, String> s3Settings = own.s3Settings();
   private final KeptConnections connections = new KeptConnections();
   private final IdleHeap heap;
-  private final Semaphore turn = new Semaphore(1);
+
   private final ToIntBiFunction<Invocation, Exit> commands;
   private final WorkerSocket socket;
+
+  /** By their fronts' process ids, until those end. */
+  private final Map<String, Call> calls = new ConcurrentHashMap<>();
+
   private int umask;
+  private boolean isStopping;
   private volatile @Nullable Call current;
 
   public LocalWorker(String socketPrefix, IdleHeap heap, ToIntBiFunction<Invocation, Exit> commands)
@@ -70,6 +82,32 @@ public final class LocalWorker implements Closeable {
           usual.uncaughtException(thread, failure);
         });
     Thread.ofPlatform().daemon().name("socket").start(this::acceptAll);
+    Thread.ofPlatform().daemon().name("offers").start(this::watchOffers);
+  }
+
+  private void watchOffers() {
+    try {
+      socket.watchOffers(this::beginEarly);
+    } catch (IOException | InterruptedException e) {
+      LOG.info("Commands begin only once their own JVM has started: " + e);
+    }
+  }
+
+  /** A front takes 50 ms to start. What is not begun now is offered again when it has. */
+  private void beginEarly(String pid) {
+    Path program = Path.of("/proc", pid, "exe");
+    try {
+      for (int look = 0; look < LOOKS_FOR_JAVA; look++) {
+        if (Files.isSameFile(program, own.process().resolve("exe"))
+            && !Circumstances.of(pid).environment().isEmpty()) {
+          var _ = begin(pid);
+          return;
+        }
+        LockSupport.parkNanos(NANOS_BETWEEN_LOOKS);
+      }
+    } catch (IOException | InvalidPathException obstacle) {
+      // It is logged then.
+    }
   }
 
   public boolean isIdle() {
@@ -88,32 +126,47 @@ public final class LocalWorker implements Closeable {
   }
 
   private void serve(Wire wire) {
-    try (wire) {
+    try {
       List<String> offer = List.of(wire.receive().text().split("\0", -1));
-      Call call;
-      try {
-        call = admit(offer, wire);
-      } catch (IOException | InvalidPathException obstacle) {
-        LOG.info(
-            "A command does its own work: "
-                + Terminal.cell(String.valueOf(obstacle.getMessage()))
-                + ".");
+      String namespace = Files.readSymbolicLink(own.process().resolve("ns/pid")).toString();
+      require(offer.getLast().equals(namespace), "it is in another container");
+      begin(offer.getFirst()).caller.attach(wire);
+    } catch (IOException | InvalidPathException obstacle) {
+      LOG.info(
+          "A command does its own work: "
+              + Terminal.cell(String.valueOf(obstacle.getMessage()))
+              + ".");
+      try (wire) {
         wire.send(Kind.DECLINE, "");
-        return;
+      } catch (IOException frontEnded) {
+        // Its command was never begun.
       }
-      call.serve(wire);
-    } catch (IOException | InterruptedException frontEnded) {
-      // Its command was never begun.
     }
   }
 
+  private synchronized Call begin(String pid) throws IOException {
+    Call begun = calls.get(pid);
+    if (begun != null) {
+      return begun;
+    }
+    Call call = admit(Circumstances.of(pid));
+    require(current == null && !isStopping, "the worker is busy");
+    require(Files.deleteIfExists(socket.offerOf(pid)), "it has tired of waiting");
+    calls.put(pid, call);
+    current = call;
+    socket.showBusy(true);
+    call.thread.start();
+    Thread.ofPlatform().daemon().name("from-front").start(() -> call.serve(pid));
+    return call;
+  }
+
   /** Fails unless the command would behave here as in a process of its own. */
-  private Call admit(List<String> offer, Wire wire) throws IOException {
-    String namespace = Files.readSymbolicLink(own.process().resolve("ns/pid")).toString();
-    require(offer.size() > 3 && offer.get(1).equals(namespace), "it is in another container");
-    Circumstances front = Circumstances.of(offer.getFirst());
-    List<String> arguments = offer.subList(3, offer.size());
+  private Call admit(Circumstances front) throws IOException {
     requireSame(traits, front.traits());
+    List<String> words = front.commandLine();
+    int main = words.indexOf(Front.class.getName());
+    require(main > 0 && main + 1 < words.size(), "its arguments can't be read");
+    List<String> arguments = words.subList(main + 1, words.size());
     if (arguments.stream().anyMatch(word -> word.contains(Locations.S3))) {
       requireSame(s3Settings, front.s3Settings());
     }
@@ -127,14 +180,10 @@ public final class LocalWorker implements Closeable {
     String temporary = front.environment().getOrDefault("TMPDIR", "");
     FrontCaller caller =
         new FrontCaller(
-            wire,
             connections,
-            Boolean.parseBoolean(offer.get(2)),
+            words.subList(0, main).contains("-Dpermacode.terminal=true"),
             folder.resolve(temporary.isEmpty() ? "/tmp" : temporary));
-    Call call =
-        new Call(new Invocation(arguments, folder, front.environment(), caller), caller, front);
-    require(turn.tryAcquire(), "the worker is busy");
-    return call;
+    return new Call(new Invocation(arguments, folder, front.environment(), caller), caller, front);
   }
 
   /** As /dev/stdin and /dev/fd/3 do, which are other files in each process. */
@@ -174,20 +223,18 @@ public final class LocalWorker implements Closeable {
       this.exit = new Exit(caller);
     }
 
-    void serve(Wire wire) throws IOException, InterruptedException {
-      current = this;
-      socket.showBusy(true);
-      try (caller) {
-        wire.send(Kind.ACCEPT, "");
-        caller.listen(thread::start, thread::interrupt);
-      } finally {
-        if (thread.getState() == Thread.State.NEW) {
-          endTurn();
-        } else if (!thread.join(Exit.TO_CLEAN_UP)) {
+    void serve(String pid) {
+      caller.listen(front::isAlive, thread::interrupt);
+
+      try {
+        if (!thread.join(Exit.TO_CLEAN_UP)) {
           LOG.severe("A command did not stop in time. Check whether its disk hangs.");
           Runtime.getRuntime().halt(Exit.FAILED);
         }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
       }
+      calls.remove(pid);
       // Only now has the front heard its status, which a collection would have held up.
       if (current == null) {
         heap.tidy();
@@ -219,15 +266,16 @@ public final class LocalWorker implements Closeable {
     }
 
     private void endTurn() {
-      current = null;
-      socket.showBusy(false);
-      turn.release();
+      synchronized (LocalWorker.this) {
+        current = null;
+        socket.showBusy(false);
+      }
     }
 
     /** After an error such as a full heap, nothing in the process can be trusted. */
     void endWorker(Error error) {
       try {
-        socket.close();
+        socket.hide();
         caller.exit(exit.report(error));
         // The answer comes, or the front ends, only after it has heard its status.
         var _ = caller.askedToStop();
@@ -242,11 +290,15 @@ public final class LocalWorker implements Closeable {
 
   @Override
   public void close() throws IOException {
-    socket.close();
-    try {
-      var _ = turn.tryAcquire(TO_FINISH.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    try (socket) {
+      synchronized (this) {
+        isStopping = true;
+      }
+      socket.hide();
+      Deadline deadline = new Deadline(new SystemScheduler(), TO_FINISH);
+      while (!calls.isEmpty() && !deadline.passed()) {
+        LockSupport.parkNanos(NANOS_BETWEEN_LOOKS);
+      }
     }
   }
 }

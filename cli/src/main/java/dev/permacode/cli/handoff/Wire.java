@@ -15,13 +15,9 @@ final class Wire implements Closeable {
 
   /** An answer has the kind of its question. Builds that differ exchange only the first two. */
   enum Kind {
-    /**
-     * The front's process id, that id's namespace, whether it has a terminal, and its arguments.
-     */
+    /** The front's process id, and that id's namespace. */
     OFFER,
     DECLINE,
-    /** The front answers, unless it has tired of waiting and does the work itself. */
-    ACCEPT,
     /** For standard input, which comes as {@link #INPUT}. The answer is an error, or empty. */
     READ,
     INPUT,

@@ -68,6 +68,7 @@ public final class Exit {
     // Made now, since the heap may be full when the signal comes.
     SystemScheduler clock = new SystemScheduler();
     Signals.onStop(
+        interruptible ? Signals.LOOKS_OF_A_COMMAND : Signals.LOOKS_OF_A_SERVER,
         () -> {
           stop.run();
           clock.sleep(TO_CLEAN_UP);

@@ -26,8 +26,11 @@ public final class Signals {
   private static final int CLOSE_ON_EXEC = 0x80000;
   private static final int POLL_FOR_INPUT = 1;
 
-  /** A short command would end before it had paid for linking the calls that let a thread sleep. */
-  private static final int LOOKS_BEFORE_SLEEP = 100;
+  /** While a thread sleeps in a native call, the JVM takes 0.3 s more to exit. */
+  public static final int LOOKS_OF_A_COMMAND = 2000;
+
+  /** Linking the calls that let a thread sleep would delay its start. */
+  public static final int LOOKS_OF_A_SERVER = 100;
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
@@ -56,12 +59,12 @@ public final class Signals {
     }
   }
 
-  /** Runs the action once, on a thread of its own. */
-  public static void onStop(Runnable action) {
+  /** Runs the action once, on a thread of its own, which sleeps after so many looks. */
+  public static void onStop(int looksBeforeSleep, Runnable action) {
     Runnable watch =
         () -> {
           for (int looks = 1; !askedToStop(); looks++) {
-            if (looks % LOOKS_BEFORE_SLEEP == 0) {
+            if (looks % looksBeforeSleep == 0) {
               sleepUntilSignal();
             } else {
               LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());

@@ -25,6 +25,11 @@ public final class SystemScheduler implements Scheduler {
   private static final int TRIES_FOR_A_THREAD = 100;
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
+  /** A worker keeps its threads from one hour to the next. */
+  private static final long IDLE_SECONDS = Long.getLong("permacode.idleThreadSeconds", 5);
+
+  private static final Executor SHARED_THREADS = poolOf(SystemScheduler::daemon);
+
   private final SecureRandom random = new SecureRandom();
   private final Executor threads;
   private final int parallelism;
@@ -34,14 +39,17 @@ public final class SystemScheduler implements Scheduler {
   }
 
   public SystemScheduler(int parallelism) {
-    this(parallelism, SystemScheduler::daemon);
+    this(parallelism, SHARED_THREADS);
   }
 
-  SystemScheduler(int parallelism, ThreadFactory factory) {
+  SystemScheduler(int parallelism, Executor threads) {
     this.parallelism = Math.max(1, parallelism);
-    this.threads =
-        new ThreadPoolExecutor(
-            0, Integer.MAX_VALUE, 5, TimeUnit.SECONDS, new SynchronousQueue<>(), factory);
+    this.threads = threads;
+  }
+
+  static Executor poolOf(ThreadFactory factory) {
+    return new ThreadPoolExecutor(
+        0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), factory);
   }
 
   private static Thread daemon(Runnable task) {

@@ -17,12 +17,13 @@ class SystemSchedulerTest {
     Scheduler scheduler =
         new SystemScheduler(
             1,
-            task -> {
-              if (refusals.getAndDecrement() > 0) {
-                throw new OutOfMemoryError("unable to create native thread");
-              }
-              return new Thread(task);
-            });
+            SystemScheduler.poolOf(
+                task -> {
+                  if (refusals.getAndDecrement() > 0) {
+                    throw new OutOfMemoryError("unable to create native thread");
+                  }
+                  return new Thread(task);
+                }));
     AtomicInteger runs = new AtomicInteger();
     assertThat(scheduler.join(scheduler.fork(runs::incrementAndGet))).isOne();
     assertThat(refusals).hasValue(-1);

@@ -1,18 +1,21 @@
 package dev.permacode.pipeline.support;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.SystemScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -22,6 +25,8 @@ import java.util.stream.IntStream;
 public final class Parallel {
   /** How long stopped work gets to let go of its files. */
   private static final int WIND_DOWN_SECONDS = 2;
+
+  private static final Scheduler THREADS = new SystemScheduler();
 
   /** Work on one item. */
   @FunctionalInterface
@@ -58,7 +63,7 @@ public final class Parallel {
   /** Starts work that needs no cleaning up if its result is never asked for. */
   public static <R> Pending<R> start(Pending<R> work) {
     FutureTask<R> task = new FutureTask<>(work::get);
-    Thread.ofPlatform().name("worker").daemon().start(task);
+    THREADS.execute(task);
     return () -> resultOf(task);
   }
 
@@ -85,35 +90,42 @@ public final class Parallel {
     AtomicReferenceArray<R> results = new AtomicReferenceArray<>(all.size());
     AtomicInteger next = new AtomicInteger();
     int most = Math.max(Math.max(2, leastThreads), Runtime.getRuntime().availableProcessors());
-    ExecutorService threads =
-        Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
-    try {
-      CompletionService<Boolean> finished = new ExecutorCompletionService<>(threads);
-      int count = Math.min(most, all.size());
-      // Each starts two more, since one thread would take 10 ms to start them all.
-      class Share implements Callable<Boolean> {
-        private final AtomicInteger started = new AtomicInteger();
-
-        void startAnother() {
-          if (started.getAndIncrement() < count) {
-            var _ = finished.submit(this);
-          }
-        }
-
-        @Override
-        public Boolean call() throws IOException, InterruptedException {
-          try {
-            startAnother();
-            startAnother();
-            for (int i; (i = next.getAndIncrement()) < all.size(); ) {
-              results.set(i, mapping.apply(all.get(i)));
-            }
-            return true;
-          } finally {
-            next.set(all.size());
-          }
+    int count = Math.min(most, all.size());
+    AtomicInteger started = new AtomicInteger();
+    Queue<Future<?>> shares = new ConcurrentLinkedQueue<>();
+    BlockingQueue<Future<?>> finished = new LinkedBlockingQueue<>();
+    Semaphore notAtWork = new Semaphore(count);
+    // Each starts two more, since one thread would take 10 ms to start them all.
+    class Share implements Callable<Boolean> {
+      void startAnother() {
+        if (started.getAndIncrement() < count) {
+          FutureTask<Boolean> share = new FutureTask<>(this);
+          shares.add(share);
+          THREADS.execute(
+              () -> {
+                share.run();
+                finished.add(share);
+              });
         }
       }
+
+      @Override
+      public Boolean call() throws IOException, InterruptedException {
+        notAtWork.acquire();
+        try {
+          startAnother();
+          startAnother();
+          for (int i; (i = next.getAndIncrement()) < all.size(); ) {
+            results.set(i, mapping.apply(all.get(i)));
+          }
+          return true;
+        } finally {
+          next.set(all.size());
+          notAtWork.release();
+        }
+      }
+    }
+    try {
       new Share().startAnother();
       for (int i = 0; i < count; i++) {
         var _ = resultOf(finished.take());
@@ -121,8 +133,10 @@ public final class Parallel {
       return IntStream.range(0, all.size()).mapToObj(results::get).toList();
     } finally {
       next.set(all.size());
-      threads.shutdownNow();
-      threads.awaitTermination(WIND_DOWN_SECONDS, TimeUnit.SECONDS);
+      shares.forEach(share -> share.cancel(true));
+      var _ =
+          notAtWork.tryAcquire(count)
+              || notAtWork.tryAcquire(count, WIND_DOWN_SECONDS, TimeUnit.SECONDS);
     }
   }
 

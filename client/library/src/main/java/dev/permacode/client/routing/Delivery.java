@@ -164,7 +164,7 @@ final class Delivery<P extends Parcel> {
     Duration pause = LOOK_EVERY;
     if (oldest.mayTryTwice) {
       Duration soon = Collections.max(List.of(soonestSecondTry, oldest.call.age().dividedBy(2)));
-      Duration untilLate = router.secondTries.delayFor(oldest.keys).minus(oldest.call.age());
+      Duration untilLate = router.secondTries.lookAgainAt(oldest.keys).minus(oldest.call.age());
       pause = Collections.min(List.of(pause, Collections.max(List.of(soon, untilLate))));
     }
     if (oldest.mayTryTwice && oldest.keys <= FEW_KEYS) {

@@ -42,6 +42,11 @@ final class SecondTries {
     return Duration.ofNanos(Math.max(SOONEST.toNanos(), (long) nanos));
   }
 
+  /** The age at which to see whether it is late. The first answer may make it so at once. */
+  synchronized Duration lookAgainAt(long keys) {
+    return answers == 0 ? SOONEST : delayFor(keys);
+  }
+
   synchronized void noteAnswer(int node, long keys, Duration age) {
     if (age.compareTo(delayFor(keys)) < 0) {
       losingSinceNanos.remove(node);

@@ -161,18 +161,25 @@ final class Delivery<P extends Parcel> {
       scheduler.sleep(LOOK_EVERY);
       return List.of();
     }
-    Duration pause = LOOK_EVERY;
-    if (oldest.mayTryTwice) {
-      Duration soon = Collections.max(List.of(soonestSecondTry, oldest.call.age().dividedBy(2)));
-      Duration untilLate = router.secondTries.lookAgainAt(oldest.keys).minus(oldest.call.age());
-      pause = Collections.min(List.of(pause, Collections.max(List.of(soon, untilLate))));
-    }
+    Duration pause =
+        oldest.mayTryTwice
+            ? Collections.min(List.of(LOOK_EVERY, untilSecondTry(oldest)))
+            : LOOK_EVERY;
     if (oldest.mayTryTwice && oldest.keys <= FEW_KEYS) {
       // Waking costs more than taking in such an answer, so it is done once for all.
       scheduler.await(newsOfAll(open), pause);
       return List.copyOf(open);
     }
     return scheduler.await(oldest.news(), pause) ? List.of(oldest) : List.copyOf(open);
+  }
+
+  private Duration untilSecondTry(Trip trip) {
+    Duration age = trip.call.age();
+    Duration late =
+        Collections.max(List.of(soonestSecondTry, router.secondTries.lookAgainAt(trip.keys)));
+    return age.compareTo(late) < 0
+        ? late.minus(age)
+        : Collections.max(List.of(soonestSecondTry, age.dividedBy(2)));
   }
 
   private CompletableFuture<?> newsOfAll(Collection<Trip> trips) {

@@ -12,6 +12,7 @@ import dev.permacode.bench.scenario.Faults;
 import dev.permacode.bench.scenario.Gateway;
 import dev.permacode.bench.scenario.History;
 import dev.permacode.bench.scenario.Hourly;
+import dev.permacode.bench.scenario.Idle;
 import dev.permacode.bench.scenario.InStore;
 import dev.permacode.bench.scenario.Inputs;
 import dev.permacode.bench.scenario.JoinedLoads;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       BackupAndRestore.class,
       Rebuild.class,
       Outage.class,
+      Idle.class,
       Counts.class,
       Columns.class,
       InStore.class,

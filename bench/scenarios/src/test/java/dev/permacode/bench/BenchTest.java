@@ -109,6 +109,9 @@ class BenchTest {
         passes("backups --nodes 5 --node-memory 256m --scale 0.0005 --runs 1 --keep");
     assertThat(backups.get("rows").propertyNames()).contains("restore 1", "restored hour 1");
 
+    JsonNode idle = passes("idle --node-memory 256m --rest 0 --seconds 1 --keep");
+    assertThat(idle.at("/rows/idle 3").propertyNames()).contains("node-4", "worker");
+
     JsonNode outage = passes("outage --node-memory 256m --disks --dictionaries 2");
     assertThat(outage.at("/rows/outage").propertyNames()).contains("seen_s", "loaded_s");
   }

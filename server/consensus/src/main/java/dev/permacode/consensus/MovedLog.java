@@ -31,7 +31,7 @@ final class MovedLog {
           && voter.log.last().equals(own.last())
           && voter.log.holds(shared)) {
         voter.observe(source.last().term());
-        voter.change(() -> voter.takeEntries(shared.index(), answer.entries()));
+        voter.change(() -> voter.receiver.takeEntries(shared.index(), answer.entries()));
       }
     }
   }

@@ -16,7 +16,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -110,6 +112,16 @@ public record Cluster(
       nodes.addAll(process("node-" + node));
     }
     return nodes;
+  }
+
+  /** What each node and the local worker have used so far. */
+  public Map<String, Double> coreSeconds() throws IOException {
+    Map<String, Double> used = new LinkedHashMap<>();
+    for (int node = 0; node < size; node++) {
+      used.put("node-" + node, Proc.coreSeconds(node(node)));
+    }
+    used.put("worker", worker().stream().mapToDouble(Proc::coreSeconds).sum());
+    return used;
   }
 
   /** Those that do the commands' work. */

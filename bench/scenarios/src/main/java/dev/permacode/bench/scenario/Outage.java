@@ -3,24 +3,17 @@ package dev.permacode.bench.scenario;
 import static dev.permacode.bench.lab.Figures.show;
 
 import dev.permacode.bench.BenchException;
-import dev.permacode.bench.Parallel;
 import dev.permacode.bench.data.Input;
 import dev.permacode.bench.lab.Cluster;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Report;
-import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.protocol.ClusterStatus;
-import dev.permacode.core.strings.Strings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -31,8 +24,6 @@ import tools.jackson.databind.JsonNode;
     description =
         "Lose two neighbours, and time how soon every dictionary takes a load. Give it --nodes 5 or more.")
 public final class Outage extends Scenario {
-  private static final int STRINGS = 1000;
-  private static final int CLIENTS = 8;
 
   @Option(names = "--dictionaries", description = "All but one have 1,000 strings. Default: 1.")
   private int dictionaries = 1;
@@ -47,10 +38,7 @@ public final class Outage extends Scenario {
       throw new BenchException("It needs --nodes 5 or more.");
     }
     try (Permacode client = cluster.connect()) {
-      List<Dictionary> small =
-          IntStream.range(1, dictionaries).mapToObj(i -> client.create("small_" + i)).toList();
-      List<long[]> codes =
-          small.stream().map(it -> it.load(values(STRINGS)).codes().array()).toList();
+      SmallDictionaries small = new SmallDictionaries(client, dictionaries - 1);
       Input hour = lab.writeNextHour();
       // Measured only to wait until the nodes are idle.
       var _ = lab.measure(cluster::awaitHealthy);
@@ -67,7 +55,7 @@ public final class Outage extends Scenario {
                 took.with("seen_s", Meter.secondsSince(start));
                 Cluster.await(client, ClusterStatus::ready);
                 took.with("ready_s", Meter.secondsSince(start));
-                Parallel.run(small.size(), CLIENTS, i -> loadMore(small.get(i), codes.get(i)));
+                small.loadMore();
               });
       report.add("outage", took.with("loaded_s", Meter.secondsSince(start)));
       lab.check(hour, load);
@@ -83,20 +71,6 @@ public final class Outage extends Scenario {
       Files.createFile(data);
     } else {
       cluster.node(node).destroyForcibly();
-    }
-  }
-
-  private static Strings values(int count) {
-    return Strings.of(IntStream.range(0, count).mapToObj(i -> "user-" + i).toList());
-  }
-
-  private static void loadMore(Dictionary dictionary, long[] earlier) {
-    long[] codes = dictionary.load(values(2 * STRINGS)).codes().array();
-    if (!Arrays.equals(earlier, Arrays.copyOf(codes, STRINGS))
-        || !Arrays.equals(
-            Arrays.stream(codes).sorted().toArray(),
-            LongStream.rangeClosed(1, codes.length).toArray())) {
-      throw new BenchException("The codes of " + dictionary.name() + " are wrong.");
     }
   }
 }

@@ -28,6 +28,13 @@ public record Layout(
   /** Node {@code to} is to replace node {@code from} as a holder of the shard. */
   public record Move(@Tag(1) int shard, @Tag(2) int from, @Tag(3) int to) {}
 
+  /** Whether every replica is, and is moving to, the same place in both. */
+  public boolean isLike(Layout other) {
+    return epoch == other.epoch
+        && Arrays.equals(holders, other.holders)
+        && moves.equals(other.moves);
+  }
+
   public int[] holdersOf(int shard) {
     return Arrays.copyOfRange(holders, shard * spec.replicas(), (shard + 1) * spec.replicas());
   }

@@ -25,10 +25,11 @@ public record Progress(
     return new Progress(dictionary, head, lastAttempt, openAttempts, true, isRestoring);
   }
 
-  /** Whether the two are the same, with no attempt open. */
+  /**
+   * Whether the two are the same, with no attempt open. Other dictionaries' attempts don't count.
+   */
   public boolean isQuietLike(Progress other) {
     return head.equals(other.head)
-        && lastAttempt == other.lastAttempt
         && mayLackHistory == other.mayLackHistory
         && isRestoring == other.isRestoring
         && openAttempts.length + other.openAttempts.length == 0;

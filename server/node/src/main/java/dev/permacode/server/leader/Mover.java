@@ -88,6 +88,7 @@ final class Mover {
   void step(boolean anyRescuing) {
     boolean replaces = !chase.isResting() && !copied(topology()).isEmpty();
     if (replaces) {
+      activity.note();
       if (!mayChangeHolders()) {
         return;
       }

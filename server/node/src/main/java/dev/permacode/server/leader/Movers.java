@@ -4,8 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
-import dev.permacode.core.protocol.NodeRequest;
-import dev.permacode.server.Activity;
+import dev.permacode.server.Rounds;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Movers {
   private static final System.Logger LOG = System.getLogger(Movers.class.getName());
   private static final int THREADS = 8;
+  private static final int TURNS_AT_REST = 4;
 
   final Outages outages;
 
@@ -25,6 +25,7 @@ final class Movers {
   private final Loads loads;
   private final Placements placements;
   private final WorkQueue queue;
+  private final Rounds<Mover> rounds;
   private final Map<Long, Mover> movers = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<Boolean>> steps = new HashMap<>();
   private List<Member> lastMembers = List.of();
@@ -36,6 +37,7 @@ final class Movers {
     this.outages = new Outages(office, pulses, repairAfter);
     this.placements = new Placements(office, pulses);
     this.queue = new WorkQueue(office.scheduler, THREADS);
+    this.rounds = new Rounds<>(office.scheduler, mover -> mover.activity, TURNS_AT_REST);
   }
 
   /** Starts the next step of each dictionary whose last has ended, and throws any bug in that. */
@@ -54,8 +56,7 @@ final class Movers {
       lastMembers = members;
       all.forEach(mover -> mover.activity.note());
     }
-    Duration slept = office.rest.isOn() ? NodeRequest.SamePulse.INTERVAL : Duration.ZERO;
-    for (Mover mover : Activity.dueWithin(slept, office.scheduler, all, it -> it.activity)) {
+    for (Mover mover : rounds.next(all)) {
       long dictionary = mover.dictionary;
       CompletableFuture<Boolean> last = steps.get(dictionary);
       if (last == null || (last.isDone() && office.scheduler.join(last))) {

@@ -1,8 +1,8 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.server.Rounds;
 import dev.permacode.storage.Compaction;
-import dev.permacode.storage.Holdings;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -49,6 +49,7 @@ final class Merges {
     final long maxBytes;
     final Chore chore = new Chore(scheduler, AFTER_FAILURE, this::run);
     volatile long runningBytes;
+    private final Rounds<Replica> rounds = replicas.newRounds();
     private boolean hasMerged;
 
     Lane(long maxBytes) {
@@ -65,19 +66,21 @@ final class Merges {
     private void run() {
       do {
         hasMerged = false;
-        Chore.forEach(replicas.writableHoldingsDue(), this::mergeOnce);
+        Chore.forEach(rounds.next(replicas.allOpen()), this::mergeOnce);
       } while (hasMerged);
     }
 
-    private void mergeOnce(Holdings holdings) {
+    private void mergeOnce(Replica replica) {
       Compaction merge =
-          isOpen() ? holdings.claimMerge(maxBytes, replicas.needsRoom()).orElse(null) : null;
+          isOpen() && !replica.provisional
+              ? replica.shards.holdings.claimMerge(maxBytes, replicas.needsRoom()).orElse(null)
+              : null;
       if (merge != null) {
         runningBytes = merge.bytes();
         try {
           merge.run(scheduler, pace);
           hasMerged = true;
-          replicas.ifOpen(holdings.spec().id()).ifPresent(replica -> replica.activity.note());
+          replica.activity.note();
         } finally {
           runningBytes = 0;
         }

@@ -5,15 +5,15 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Sighting;
-import dev.permacode.server.Activity;
+import dev.permacode.server.Rounds;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.StoredFile;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 
@@ -22,11 +22,14 @@ final class Replicas implements AutoCloseable {
   /** A file takes at least one block. */
   private static final long SMALLEST_LOAD_BYTES = 4096;
 
+  private static final int TURNS_AT_REST = 4;
+
   private final Machine machine;
   private final CheckLog checks;
   private final Map<Long, Replica> open = new ConcurrentSkipListMap<>();
   private final Permits opening;
   private final Reserve reserve;
+  private final Rounds<Replica> roundsAtRest;
   private volatile boolean stopping;
   private volatile boolean diskFull;
   private volatile long freeBytes = Long.MAX_VALUE;
@@ -36,6 +39,7 @@ final class Replicas implements AutoCloseable {
     this.checks = checks;
     this.reserve = new Reserve(machine.scheduler());
     this.machine = machine;
+    this.roundsAtRest = new Rounds<>(machine.scheduler(), it -> it.activity, TURNS_AT_REST);
     this.space = new Reply.Space(0, List.of(), machine.memoryBytes());
     this.opening = new Permits(machine.scheduler(), 1);
   }
@@ -62,13 +66,15 @@ final class Replicas implements AutoCloseable {
 
   /** Closes the replicas of dictionaries that the catalog has lost. Their files stay. */
   void closeTheLost() {
-    if (allOpen().stream().anyMatch(this::isLost)) {
-      opening.run(() -> allOpen().stream().filter(this::isLost).forEach(this::close));
+    if (!lost().isEmpty()) {
+      opening.run(() -> lost().forEach(this::close));
     }
   }
 
-  private boolean isLost(Replica replica) {
-    return !isListed(replica.shards.spec.id());
+  private Collection<Replica> lost() {
+    Map<Long, Replica> unlisted = new TreeMap<>(open);
+    machine.membership().topology().layouts().forEach(it -> unlisted.remove(it.spec().id()));
+    return unlisted.values();
   }
 
   private boolean isListed(long dictionary) {
@@ -114,21 +120,24 @@ final class Replicas implements AutoCloseable {
     return Optional.ofNullable(open.get(dictionary));
   }
 
+  boolean isClosed(Replica replica) {
+    return !replica.equals(open.get(replica.shards.spec.id()));
+  }
+
   Collection<Replica> allOpen() {
     return open.values();
   }
 
-  /** Those that background work should look at now. */
-  List<Replica> due() {
-    return Activity.due(machine.scheduler(), allOpen(), replica -> replica.activity);
+  /** For one duty. */
+  Rounds<Replica> newRounds() {
+    return new Rounds<>(machine.scheduler(), replica -> replica.activity, 1);
   }
 
   /**
    * All that a resting node does: it wakes the dictionaries whose files have vanished or changed.
    */
-  void watchWhileResting(Duration slept) {
-    for (Replica replica :
-        Activity.dueWithin(slept, machine.scheduler(), allOpen(), it -> it.activity)) {
+  void watchWhileResting() {
+    for (Replica replica : roundsAtRest.next(allOpen())) {
       try {
         if (replica.shards.holdings.files().stream().anyMatch(StoredFile::hasChangedSize)) {
           replica.activity.note();
@@ -147,13 +156,6 @@ final class Replicas implements AutoCloseable {
     return allOpen().stream().map(replica -> replica.shards.holdings).toList();
   }
 
-  List<Holdings> writableHoldingsDue() {
-    return due().stream()
-        .filter(replica -> !replica.provisional)
-        .map(replica -> replica.shards.holdings)
-        .toList();
-  }
-
   boolean areAllOpen() {
     Membership membership = machine.membership();
     return membership.hasJoined()
@@ -164,7 +166,8 @@ final class Replicas implements AutoCloseable {
   void measureRoom() {
     long stored = holdings().stream().mapToLong(Holdings::bytes).sum();
     freeBytes = machine.disk().freeBytes();
-    long spare = reserve.measure(freeBytes, stored, due().stream().anyMatch(Replica::isReceiving));
+    long spare =
+        reserve.measure(freeBytes, stored, allOpen().stream().anyMatch(Replica::isReceiving));
     diskFull = spare < 0;
     space =
         new Reply.Space(

@@ -1,6 +1,7 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.server.Rounds;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.RecordFile;
 import dev.permacode.storage.StoredFile;
@@ -24,6 +25,7 @@ final class Scrub {
 
   private final Machine machine;
   private final Replicas replicas;
+  private final Rounds<Replica> rounds;
   private final CheckLog log;
   private final List<RecordFile<?>> records;
   private final Supplier<Optional<String>> catalogCheck;
@@ -34,6 +36,7 @@ final class Scrub {
   Scrub(Machine machine, Replicas replicas, CheckLog log, Supplier<Optional<String>> catalogCheck) {
     this.machine = machine;
     this.replicas = replicas;
+    this.rounds = replicas.newRounds();
     this.log = log;
     this.records =
         List.of(
@@ -71,7 +74,8 @@ final class Scrub {
   /** Cheap enough for every second: checks the files that have vanished or changed their size. */
   void watch() {
     replicas.measureRoom();
-    List<Holdings> due = replicas.due().stream().map(replica -> replica.shards.holdings).toList();
+    List<Holdings> due =
+        rounds.next(replicas.allOpen()).stream().map(replica -> replica.shards.holdings).toList();
     Chore.forEach(
         Stream.of(
                 records.stream().filter(RecordFile::hasVanished).map(Scrub::itemOf),

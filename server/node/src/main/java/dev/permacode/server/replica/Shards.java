@@ -149,13 +149,21 @@ final class Shards {
   synchronized Layout layout() {
     Topology topology = machine.membership().topology();
     if (topology != placedBy) {
-      if (!topology.layout(spec.id()).moves().equals(layout.moves())) {
-        movesChangedNanos = machine.scheduler().nanoTime();
-      }
+      Layout before = layout;
       layout = topology.layout(spec.id());
       placedBy = topology;
-      holdings.place(placed(layout, machine.membership().id()));
+      if (!layout.moves().equals(before.moves())) {
+        movesChangedNanos = machine.scheduler().nanoTime();
+      }
+      if (!layout.isLike(before)) {
+        holdings.place(placed(layout, machine.membership().id()));
+      }
     }
+    return layout;
+  }
+
+  /** The one by which the shards are placed now. */
+  Layout lastLayout() {
     return layout;
   }
 

@@ -28,17 +28,12 @@ final class BasicCodecs {
   }
 
   private abstract static class Scalar extends ValueCodec {
-    private final int wireType;
+
     private final Object zero;
 
     Scalar(int wireType, Object zero) {
-      this.wireType = wireType;
+      super(wireType);
       this.zero = zero;
-    }
-
-    @Override
-    int wireType() {
-      return wireType;
     }
 
     @Override
@@ -53,7 +48,7 @@ final class BasicCodecs {
     }
 
     @Override
-    int size(Object value) {
+    int size(Object value, FieldList list) {
       return 1;
     }
 
@@ -74,7 +69,7 @@ final class BasicCodecs {
     }
 
     @Override
-    int size(Object value) {
+    int size(Object value, FieldList list) {
       return CodedOutputStream.computeUInt32SizeNoTag((Integer) value);
     }
 
@@ -95,7 +90,7 @@ final class BasicCodecs {
     }
 
     @Override
-    int size(Object value) {
+    int size(Object value, FieldList list) {
       return Long.BYTES;
     }
 
@@ -112,12 +107,12 @@ final class BasicCodecs {
 
   private static final class OfString extends ValueCodec.Delimited {
     @Override
-    int bodySize(Object value) {
+    int size(Object value, FieldList list) {
       return ((String) value).getBytes(UTF_8).length;
     }
 
     @Override
-    void writeBody(Object value, Sink out) throws IOException {
+    void write(Object value, Sink out) throws IOException {
       out.coded.writeRawBytes(((String) value).getBytes(UTF_8));
     }
 
@@ -129,12 +124,17 @@ final class BasicCodecs {
 
   private static final class OfBytes extends ValueCodec.Delimited {
     @Override
-    int bodySize(Object value) {
+    int size(Object value, FieldList list) {
       return ((byte[]) value).length;
     }
 
     @Override
-    void writeBody(Object value, Sink out) throws IOException {
+    boolean isZero(Object value) {
+      return ((byte[]) value).length == 0;
+    }
+
+    @Override
+    void write(Object value, Sink out) throws IOException {
       out.writeBulk((byte[]) value);
     }
 
@@ -146,7 +146,7 @@ final class BasicCodecs {
 
   private static final class OfInts extends ValueCodec.Delimited {
     @Override
-    int bodySize(Object value) {
+    int size(Object value, FieldList list) {
       int size = 0;
       for (int element : (int[]) value) {
         size += CodedOutputStream.computeUInt32SizeNoTag(element);
@@ -160,7 +160,7 @@ final class BasicCodecs {
     }
 
     @Override
-    void writeBody(Object value, Sink out) throws IOException {
+    void write(Object value, Sink out) throws IOException {
       for (int element : (int[]) value) {
         out.coded.writeUInt32NoTag(element);
       }
@@ -182,14 +182,21 @@ final class BasicCodecs {
 
   private static final class OfLongs extends ValueCodec.Delimited {
     @Override
-    int bodySize(Object value) {
+    int size(Object value, FieldList list) {
       return Long.BYTES * ((long[]) value).length;
     }
 
     @Override
-    void writeBody(Object value, Sink out) throws IOException {
-      ByteBuffer bytes = ByteBuffer.allocate(bodySize(value)).order(ByteOrder.LITTLE_ENDIAN);
-      bytes.asLongBuffer().put((long[]) value);
+    boolean isZero(Object value) {
+      return ((long[]) value).length == 0;
+    }
+
+    @Override
+    void write(Object value, Sink out) throws IOException {
+      long[] longs = (long[]) value;
+      ByteBuffer bytes =
+          ByteBuffer.allocate(Long.BYTES * longs.length).order(ByteOrder.LITTLE_ENDIAN);
+      bytes.asLongBuffer().put(longs);
       out.writeBulk(bytes.array());
     }
 

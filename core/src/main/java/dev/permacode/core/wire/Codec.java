@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Turns records and sealed interfaces of records into Protocol Buffers and back, by their {@link
@@ -18,23 +19,22 @@ public final class Codec {
   }
 
   public static <T> byte[] encode(byte[] prefix, Class<T> type, T value) {
-    MessageCodec codec = MessageCodec.of(type);
-    ByteWriter out = new ByteWriter(prefix.length + codec.bodySize(value));
-    return write(prefix, codec, value, out).toArray();
+    return write(prefix, type, value, ByteWriter::new).toArray();
   }
 
   /** The same bytes in several arrays. The value's large arrays are among them, not copied. */
   public static <T> List<byte[]> encodeInParts(byte[] prefix, Class<T> type, T value) {
-    MessageCodec codec = MessageCodec.of(type);
-    ByteWriter out = ByteWriter.sharing(prefix.length + codec.bodySize(value));
-    return write(prefix, codec, value, out).toParts();
+    return write(prefix, type, value, ByteWriter::sharing).toParts();
   }
 
-  private static <T> ByteWriter write(byte[] prefix, MessageCodec codec, T value, ByteWriter to) {
+  private static <T> ByteWriter write(
+      byte[] prefix, Class<T> type, T value, IntFunction<ByteWriter> ofSize) {
+    FieldList fields = new FieldList();
+    ByteWriter to = ofSize.apply(prefix.length + MessageCodec.of(type).size(value, fields));
     to.writeBytes(prefix, 0, prefix.length);
     try {
       Sink out = new Sink(to);
-      codec.writeBody(value, out);
+      fields.write(out);
       out.coded.flush();
       return to;
     } catch (IOException impossible) {

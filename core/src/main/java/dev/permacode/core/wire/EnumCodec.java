@@ -16,6 +16,7 @@ final class EnumCodec extends ValueCodec {
   private final Object zero;
 
   EnumCodec(Class<?> type) {
+    super(WireFormat.WIRETYPE_VARINT);
     this.type = type;
     Object[] constants = type.getEnumConstants();
     tags = new int[constants.length];
@@ -38,12 +39,7 @@ final class EnumCodec extends ValueCodec {
   }
 
   @Override
-  int wireType() {
-    return WireFormat.WIRETYPE_VARINT;
-  }
-
-  @Override
-  int size(Object constant) {
+  int size(Object constant, FieldList list) {
     return CodedOutputStream.computeUInt32SizeNoTag(tags[((Enum<?>) constant).ordinal()]);
   }
 

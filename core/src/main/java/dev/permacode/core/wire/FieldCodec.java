@@ -1,7 +1,6 @@
 package dev.permacode.core.wire;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
@@ -39,40 +38,47 @@ final class FieldCodec {
     field.setAccessible(true);
   }
 
-  /** The values that stand for this component of the record. */
-  List<?> written(Object record) {
-    Object value;
+  private Object valueIn(Object record) {
     try {
-      value = Objects.requireNonNull(field.get(record));
+      return Objects.requireNonNull(field.get(record));
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);
     }
-    if (isList) {
-      return (List<?>) value;
-    } else if (isOptional) {
-      return ((Optional<?>) value).stream().toList();
-    }
-    return codec.isZero(value) ? List.of() : List.of(value);
   }
 
-  int size(Object record) {
+  /** What stands for a component that is no list, if anything does. */
+  private @Nullable Object single(Object value) {
+    if (isOptional) {
+      return ((Optional<?>) value).orElse(null);
+    }
+    return codec.isZero(value) ? null : value;
+  }
+
+  boolean isWritten(Object record) {
+    Object value = valueIn(record);
+    return isList ? !((List<?>) value).isEmpty() : single(value) != null;
+  }
+
+  /** Returns how many bytes it takes. */
+  int addTo(FieldList list, Object record) {
+    if (!isList) {
+      Object value = single(valueIn(record));
+      return value == null ? 0 : list.add(tag, codec, value);
+    }
     int size = 0;
-    for (Object value : written(record)) {
-      size += CodedOutputStream.computeTagSize(tag) + codec.size(value);
+    for (Object element : (List<?>) valueIn(record)) {
+      size += list.add(tag, codec, element);
     }
     return size;
   }
 
-  void write(Object record, Sink out) throws IOException {
-    for (Object value : written(record)) {
-      out.coded.writeTag(tag, codec.wireType());
-      codec.write(value, out);
-    }
-  }
-
   int level(Object record) {
+    if (!isList) {
+      Object value = single(valueIn(record));
+      return value == null ? FormatLevel.OLDEST : Math.max(since, codec.level(value));
+    }
     int level = FormatLevel.OLDEST;
-    for (Object value : written(record)) {
+    for (Object value : (List<?>) valueIn(record)) {
       level = Math.max(level, Math.max(since, codec.level(value)));
     }
     return level;

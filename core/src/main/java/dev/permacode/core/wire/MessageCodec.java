@@ -10,9 +10,12 @@ abstract class MessageCodec extends ValueCodec.Delimited {
     return (MessageCodec) forType(type);
   }
 
+  @Override
+  final void write(Object message, Sink out) {}
+
   /** Reads the value that follows a key, which has the field's number and its wire type. */
   static Object readField(ValueCodec codec, int key, CodedInputStream in) throws IOException {
-    if (WireFormat.getTagWireType(key) != codec.wireType()) {
+    if (WireFormat.getTagWireType(key) != codec.wireType) {
       throw ByteReader.malformed();
     }
     return codec.read(in);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordCodec extends MessageCodec {
   private final Class<?> type;
   private final FieldCodec[] fields;
-  private final Map<Integer, Integer> positionsByTag = new HashMap<>();
+
   private final Constructor<?> constructor;
 
   RecordCodec(Class<?> type) {
@@ -23,6 +23,7 @@ final class RecordCodec extends MessageCodec {
     RecordComponent[] components = type.getRecordComponents();
     Class<?>[] types = new Class<?>[components.length];
     fields = new FieldCodec[components.length];
+    Map<Integer, Integer> positionsByTag = new HashMap<>();
     try {
       for (int i = 0; i < components.length; i++) {
         types[i] = components[i].getType();
@@ -37,25 +38,18 @@ final class RecordCodec extends MessageCodec {
   }
 
   @Override
-  int bodySize(Object record) {
+  int size(Object record, FieldList list) {
     int size = 0;
     for (FieldCodec field : fields) {
-      size += field.size(record);
+      size += field.addTo(list, record);
     }
     return size;
   }
 
   @Override
-  void writeBody(Object record, Sink out) throws IOException {
-    for (FieldCodec field : fields) {
-      field.write(record, out);
-    }
-  }
-
-  @Override
   boolean isZero(Object record) {
     for (FieldCodec field : fields) {
-      if (!field.written(record).isEmpty()) {
+      if (field.isWritten(record)) {
         return false;
       }
     }
@@ -67,8 +61,8 @@ final class RecordCodec extends MessageCodec {
     @Nullable Object[] components = new Object[fields.length];
     for (int key = in.readTag(); key != 0; key = in.readTag()) {
       int tag = WireFormat.getTagFieldNumber(key);
-      Integer position = positionsByTag.get(tag);
-      if (position != null) {
+      int position = positionOf(tag);
+      if (position >= 0) {
         components[position] = fields[position].read(components[position], key, in);
       } else {
         skipField(key, in);
@@ -87,6 +81,15 @@ final class RecordCodec extends MessageCodec {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private int positionOf(int tag) {
+    for (int i = 0; i < fields.length; i++) {
+      if (fields[i].tag == tag) {
+        return i;
+      }
+    }
+    return -1;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.permacode.core.wire;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.HashMap;
@@ -38,15 +37,8 @@ final class SealedCodec extends MessageCodec {
   }
 
   @Override
-  int bodySize(Object record) {
-    return CodedOutputStream.computeTagSize(alternativeOf(record).tag())
-        + of(record.getClass()).size(record);
-  }
-
-  @Override
-  void writeBody(Object record, Sink out) throws IOException {
-    out.coded.writeTag(alternativeOf(record).tag(), wireType());
-    of(record.getClass()).write(record, out);
+  int size(Object record, FieldList list) {
+    return list.add(alternativeOf(record).tag(), of(record.getClass()), record);
   }
 
   @Override
@@ -57,7 +49,7 @@ final class SealedCodec extends MessageCodec {
   @Override
   Object readBody(CodedInputStream in) throws IOException {
     int key = in.readTag();
-    if (WireFormat.getTagWireType(key) != wireType()) {
+    if (WireFormat.getTagWireType(key) != wireType) {
       throw ByteReader.malformed();
     }
     Class<?> known = recordsByTag.get(WireFormat.getTagFieldNumber(key));

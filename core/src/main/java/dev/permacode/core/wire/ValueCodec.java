@@ -1,7 +1,6 @@
 package dev.permacode.core.wire;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
@@ -11,6 +10,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of one type's values, as they follow a field's number. */
 abstract class ValueCodec {
@@ -19,11 +19,18 @@ abstract class ValueCodec {
 
   private static final Map<Class<?>, ValueCodec> BY_TYPE = new ConcurrentHashMap<>();
 
-  abstract int wireType();
+  final int wireType;
 
-  /** The exact size, so that megabytes of strings are copied once. */
-  abstract int size(Object value);
+  ValueCodec(int wireType) {
+    this.wireType = wireType;
+  }
 
+  /**
+   * The exact size, so that megabytes of strings are copied once. A message also lists its fields.
+   */
+  abstract int size(Object value, FieldList list);
+
+  /** All but what {@link #size} has listed. */
   abstract void write(Object value, Sink out) throws IOException;
 
   abstract Object read(CodedInputStream in) throws IOException;
@@ -86,29 +93,14 @@ abstract class ValueCodec {
 
   /** A value whose bytes follow their length. Without any, it is zero. */
   abstract static class Delimited extends ValueCodec {
-    abstract int bodySize(Object value);
+    private volatile @Nullable Object zero;
 
-    abstract void writeBody(Object value, Sink out) throws IOException;
+    Delimited() {
+      super(WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    }
 
     /** Reads up to the input's limit. */
     abstract Object readBody(CodedInputStream in) throws IOException;
-
-    @Override
-    final int wireType() {
-      return WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    }
-
-    @Override
-    final int size(Object value) {
-      int size = bodySize(value);
-      return CodedOutputStream.computeUInt32SizeNoTag(size) + size;
-    }
-
-    @Override
-    final void write(Object value, Sink out) throws IOException {
-      out.coded.writeUInt32NoTag(bodySize(value));
-      writeBody(value, out);
-    }
 
     @Override
     final Object read(CodedInputStream in) throws IOException {
@@ -120,16 +112,16 @@ abstract class ValueCodec {
 
     @Override
     final Object zero() {
-      try {
-        return readBody(CodedInputStream.newInstance(new byte[0]));
-      } catch (IOException needsBytes) {
-        throw ByteReader.malformed();
+      Object known = zero;
+      if (known == null) {
+        try {
+          known = readBody(CodedInputStream.newInstance(new byte[0]));
+        } catch (IOException needsBytes) {
+          throw ByteReader.malformed();
+        }
+        zero = known;
       }
-    }
-
-    @Override
-    boolean isZero(Object value) {
-      return bodySize(value) == 0;
+      return known;
     }
   }
 }

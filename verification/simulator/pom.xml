@@ -66,7 +66,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${continuations} --add-opens=java.base/java.lang=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:SoftRefLRUPolicyMSPerMB=1000000 -Xmx8g</argLine>
+          <argLine>@${project.basedir}/jvm.flags -XX:+UseParallelGC -Xmx8g</argLine>
         </configuration>
       </plugin>
       <plugin>

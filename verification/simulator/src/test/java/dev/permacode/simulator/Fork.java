@@ -36,11 +36,8 @@ final class Fork {
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
-                "-XX:SoftRefLRUPolicyMSPerMB=1000000",
-                "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                "@jvm.flags",
                 "-XX:ActiveProcessorCount=" + cores,
-                "-XX:+UseTransparentHugePages",
                 "-cp",
                 classPath));
     command.addAll(flags);

@@ -41,7 +41,7 @@ final class Autopsy {
   private final boolean hasMerged;
 
   Autopsy(Truth truth, Ledger ledger, Drive.Image image) {
-    this.changes = ledger.changes.subList(0, ledger.latestKept());
+    this.changes = List.copyOf(ledger.changes.subList(0, ledger.latestKept()));
     SimProcess examiner = new SimProcess(new World(0, null), "examiner");
     Disk disk = mount(examiner, image);
     member = memberIn(image, IDENTITY);

@@ -6,15 +6,29 @@ import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Ledger;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Promise 1. From the instant of its commit, a version would survive a power loss on a majority of
  * each shard's holders. A disk that a fault has harmed is excused until the cluster has healed.
  */
 final class DurableOnAMajority extends Check {
+  /**
+   * What some files hold of the versions so far. Synced arrays never change, so neither does this.
+   */
+  private record Finding(
+      Drive.Image image, int version, Autopsy autopsy, Map<Integer, Boolean> byShard) {
+    boolean holds(int member, int shard) {
+      return autopsy.member() == member && byShard.computeIfAbsent(shard, autopsy::holdsAllOf);
+    }
+  }
+
+  private final Map<Drive, Finding> findings = new HashMap<>();
   private boolean mayHaveDeleted;
 
   DurableOnAMajority(Cluster cluster, Ledger ledger) {
@@ -47,11 +61,7 @@ final class DurableOnAMajority extends Check {
     // A restored catalog never had the lost layout, and may have made another.
     Layout layout = cluster.truth.layoutSinceTheLoss(ledger).orElse(layout());
     Topology topology = cluster.truth.catalog().topology();
-    List<Autopsy> disks =
-        cluster.hosts().stream()
-            .map(Host::drive)
-            .map(drive -> examine(drive.durableImage()))
-            .toList();
+    List<Finding> disks = cluster.hosts().stream().map(Host::drive).map(this::lookAt).toList();
     for (int each = 0; each < layout.spec().shards(); each++) {
       int shard = each;
       long machines =
@@ -59,6 +69,7 @@ final class DurableOnAMajority extends Check {
               .filter(holder -> cluster.harmed.contains(holder) || holds(disks, holder, shard))
               .mapToObj(holder -> topology.member(holder).address())
               .distinct()
+              .limit(cluster.settings.majority())
               .count();
       require(
           machines >= cluster.settings.majority(),
@@ -72,7 +83,24 @@ final class DurableOnAMajority extends Check {
     }
   }
 
-  private static boolean holds(List<Autopsy> disks, int member, int shard) {
-    return disks.stream().anyMatch(disk -> disk.member() == member && disk.holdsAllOf(shard));
+  private Finding lookAt(Drive drive) {
+    Drive.Image image = drive.durableImage();
+    String own = layout().spec().identity();
+    image
+        .files()
+        .keySet()
+        .removeIf(name -> !name.startsWith(own) && !name.equals(Autopsy.IDENTITY));
+    Finding last = findings.get(drive);
+    if (last == null
+        || last.version() != ledger.latestKept()
+        || !last.image().files().equals(image.files())) {
+      last = new Finding(image, ledger.latestKept(), examine(image), new HashMap<>());
+      findings.put(drive, last);
+    }
+    return last;
+  }
+
+  private static boolean holds(List<Finding> disks, int member, int shard) {
+    return disks.stream().anyMatch(disk -> disk.holds(member, shard));
   }
 }

@@ -1,56 +1,52 @@
 package dev.permacode.simulator.world;
 
-import java.lang.reflect.Method;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.Set;
 import jdk.internal.vm.Continuation;
 import jdk.internal.vm.ContinuationScope;
 
 /** A stack that runs only when it is told to. All that rests on JDK internals is here. */
-final class Fiber {
+final class Fiber extends Continuation {
   private static final ContinuationScope SCOPE = new ContinuationScope("simulator");
-  private static final StackWalker LIVE_FRAMES;
-  private static final Method MONITORS_OF_FRAME;
 
   static {
-    try {
-      Class<?> liveFrame = Class.forName("java.lang.LiveStackFrame");
-      Method walker = liveFrame.getMethod("getStackWalker", Set.class, ContinuationScope.class);
-      walker.setAccessible(true);
-      LIVE_FRAMES = (StackWalker) walker.invoke(null, Set.of(), SCOPE);
-      MONITORS_OF_FRAME = liveFrame.getMethod("getMonitors");
-      MONITORS_OF_FRAME.setAccessible(true);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("The simulator needs Java 25.", e);
-    }
+    new Fiber(Fiber::requireMonitorsToShow).resume();
   }
 
-  private final Continuation continuation;
+  private boolean isSuspended;
 
   Fiber(Runnable task) {
-    continuation = new Continuation(SCOPE, task);
+    super(SCOPE, task);
   }
 
   void resume() {
-    continuation.run();
+    isSuspended = false;
+    while (!isSuspended && !isDone()) {
+      run();
+    }
   }
 
-  static void suspend() {
-    Continuation.yield(SCOPE);
+  /** Returns false, at once, if it holds a monitor. */
+  boolean suspend() {
+    isSuspended = true;
+    boolean waited = Continuation.yield(SCOPE);
+    isSuspended = false;
+    return waited;
   }
 
-  /** Fibers share a thread, so one that is suspended in a monitor would keep nobody out of it. */
+  /**
+   * Fibers share a thread, so one that is suspended in a monitor would keep nobody out of it. With
+   * the flags in jvm.flags such a fiber can't yield, and to try costs far less than a walk of its
+   * stack.
+   */
   static boolean holdsMonitor() {
-    return LIVE_FRAMES.walk(frames -> frames.anyMatch(Fiber::holdsMonitor));
+    return !Continuation.yield(SCOPE);
   }
 
-  private static boolean holdsMonitor(StackWalker.StackFrame frame) {
-    try {
-      // The interpreter leaves a null where a monitor was released.
-      return Arrays.stream((Object[]) MONITORS_OF_FRAME.invoke(frame)).anyMatch(Objects::nonNull);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("The simulator needs Java 25.", e);
+  @Override
+  protected void onPinned(Pinned reason) {}
+
+  private static synchronized void requireMonitorsToShow() {
+    if (!holdsMonitor()) {
+      throw new LinkageError("The simulator needs Java 25, with the options in its jvm.flags.");
     }
   }
 }

@@ -4,16 +4,23 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A file's bytes as the page cache has them, and as the device does. */
 final class Inode {
   private static final int SECTOR_BYTES = 512;
 
+  /** May be the very array of {@link #synced}, until it is next changed. */
   byte[] bytes = {};
+
+  private boolean isShared;
   int size;
 
   /** Tells what was written, as a time would. Rot leaves it as it was. */
-  long modified;
+  private long modified;
+
+  /** What {@link #modified} has yet to be worked out from. */
+  private byte @Nullable [] lastWritten;
 
   /** When it was made, or 0 if that is not known. */
   long born;
@@ -26,14 +33,31 @@ final class Inode {
 
   static Inode holding(byte[] synced) {
     Inode inode = new Inode();
-    inode.bytes = synced.clone();
+    inode.bytes = synced;
+    inode.isShared = true;
     inode.size = synced.length;
     inode.synced = synced;
-    inode.modified = Arrays.hashCode(synced);
+    inode.lastWritten = synced;
     return inode;
   }
 
+  long modified() {
+    if (lastWritten != null) {
+      modified = Arrays.hashCode(lastWritten);
+      lastWritten = null;
+    }
+    return modified;
+  }
+
+  private void unshare() {
+    if (isShared) {
+      bytes = bytes.clone();
+      isShared = false;
+    }
+  }
+
   void write(int position, byte[] from, int offset, int length) {
+    unshare();
     size = Math.max(size, position + length);
     if (size > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(size, 2 * bytes.length));
@@ -44,7 +68,7 @@ final class Inode {
 
   void sync() {
     synced = uncached();
-    modified = Arrays.hashCode(synced);
+    lastWritten = synced;
     dirty.clear();
   }
 
@@ -56,6 +80,7 @@ final class Inode {
 
   /** These bytes come from the device again, and so show its rot. Dirty ones never left. */
   void reload(int from, int to) {
+    unshare();
     for (int start = from; start < Math.min(to, size); start += SECTOR_BYTES) {
       if (!dirty.get(start / SECTOR_BYTES)) {
         int end = Math.min(start + SECTOR_BYTES, size);

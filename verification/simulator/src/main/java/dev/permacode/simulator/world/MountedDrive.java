@@ -78,7 +78,7 @@ final class MountedDrive implements Disk {
   @Override
   public long modified(String name) {
     begin("stat", name, () -> {});
-    return find(name).modified;
+    return find(name).modified();
   }
 
   @Override

@@ -194,7 +194,6 @@ public final class SimProcess implements Scheduler {
       return true;
     }
     Fiber fiber = world.currentFiber;
-    // Walking the stack is slow, and over many waits a sample finds any place that does this.
     if (fiber == null || (chance.oneIn(256) && Fiber.holdsMonitor())) {
       throw misuse("waits");
     }
@@ -203,7 +202,9 @@ public final class SimProcess implements Scheduler {
     if (timeout.compareTo(Duration.ofDays(1)) < 0) {
       world.after(timeout, waker);
     }
-    Fiber.suspend();
+    if (!fiber.suspend()) {
+      throw misuse("waits");
+    }
     return future.isDone();
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 public final class Activity {
   private static final Duration QUIET_AFTER = Duration.ofSeconds(30);
   private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long LAST_VISIT_SECONDS = 32;
 
   private final Scheduler scheduler;
   private volatile long notedNanos;
@@ -29,6 +30,6 @@ public final class Activity {
     long then = (lastRoundNanos - notedNanos) / SECOND_NANOS;
     long now = (nowNanos - notedNanos) / SECOND_NANOS;
     return Math.min(then, now) < 1
-        || (then < QUIET_AFTER.toSeconds() && now >= 2 * Long.highestOneBit(then));
+        || (then < LAST_VISIT_SECONDS && now >= 2 * Long.highestOneBit(then));
   }
 }

@@ -29,6 +29,7 @@ final class PackFile implements StoredFile {
   private final CachedFile file;
   private volatile long size;
   private volatile long modified;
+  private volatile boolean leftUnread;
 
   PackFile(Scheduler scheduler, Cache cache, String name, CachedFile file) {
     this.scheduler = scheduler;
@@ -156,6 +157,17 @@ final class PackFile implements StoredFile {
           .filter(i -> !except.contains(i))
           .forEach(i -> slabs.get(i).markChecked());
     }
+  }
+
+  /** Like a file found at the start, it must be read before another is deleted for it (R8). */
+  void leaveUnread() {
+    slabs().forEach(slab -> slab.setUnread(true));
+    leftUnread = true;
+  }
+
+  @Override
+  public boolean wasLeftUnread() {
+    return leftUnread;
   }
 
   void noteSynced() {

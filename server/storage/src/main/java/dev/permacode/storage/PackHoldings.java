@@ -242,6 +242,10 @@ final class PackHoldings implements Holdings {
     return disk;
   }
 
+  synchronized boolean hasDamage() {
+    return files.hasUnreadable() || files.inUse().stream().anyMatch(PackFile::hasDamagedSlab);
+  }
+
   synchronized List<String> unreadable() {
     return files.unreadable();
   }

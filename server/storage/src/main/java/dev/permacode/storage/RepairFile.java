@@ -22,11 +22,15 @@ public final class RepairFile implements AutoCloseable {
   }
 
   /**
-   * Makes what the writers have finished durable, reads it back, and gives it to its shards.
-   * Returns whether there was any.
+   * Makes what the writers have finished durable, and gives it to its shards. Returns whether there
+   * was any.
+   *
+   * <p>Reading it back would halve the speed of a rebuild or a restore. So that is left to the
+   * scrub, unless this disk has spoilt something already, and may go on to fill up with bad copies.
    */
   public boolean publish() {
-    Optional<PackFile> file = pack.sealChecked();
+    Optional<PackFile> file =
+        holdings.hasDamage() ? pack.sealChecked() : pack.seal(PackFile::leaveUnread);
     file.ifPresent(holdings::addMerged);
     return file.isPresent();
   }

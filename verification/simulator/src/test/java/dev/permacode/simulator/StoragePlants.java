@@ -92,6 +92,14 @@ final class StoragePlants {
               "a merged file that spans the fork is let go",
               new Edit("storage.PackHoldings", "discard(isKnown);", "discard(header -> true);")),
           new Plant(
+              "a repaired file waits a day for its first reading",
+              "test SpoiltCopyTest theyAreFoundAtOnceAndDoNotPileUp",
+              new Edit("storage.PackFile", "leftUnread = true;", "")),
+          new Plant(
+              "a disk that spoils copies fills up with them",
+              "test SpoiltCopyTest theyAreFoundAtOnceAndDoNotPileUp",
+              new Edit("storage.RepairFile", "holdings.hasDamage()", "false")),
+          new Plant(
               "R8 an old pulse lets an unreadable file go",
               new Edit(
                   "storage.PackHoldings", "progress.isClosedThrough(lastAttemptFound)", "true")),

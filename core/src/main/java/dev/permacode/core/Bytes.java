@@ -41,8 +41,12 @@ public final class Bytes {
 
   /** Like {@code System.arraycopy} between two arrays, but with no call for a few words. */
   public static void copy(byte[] from, int start, byte[] to, int at, int length) {
-    if (length < Long.BYTES || length > FEW_BYTES) {
+    if (length < Integer.BYTES || length > FEW_BYTES) {
       System.arraycopy(from, start, to, at, length);
+      return;
+    } else if (length < Long.BYTES) {
+      setInt(to, at, getInt(from, start));
+      setInt(to, at + length - Integer.BYTES, getInt(from, start + length - Integer.BYTES));
       return;
     }
     int last = length - Long.BYTES;
@@ -53,8 +57,11 @@ public final class Bytes {
 
   /** Like {@code Arrays.equals}, but with no call for a few words. */
   public static boolean equal(byte[] one, int start, byte[] other, int at, int length) {
-    if (length < Long.BYTES || length > FEW_BYTES) {
+    if (length < Integer.BYTES || length > FEW_BYTES) {
       return Arrays.equals(one, start, start + length, other, at, at + length);
+    } else if (length < Long.BYTES) {
+      int half = length - Integer.BYTES;
+      return ((getInt(one, start) ^ getInt(other, at)) | (getInt(one, start + half) ^ getInt(other, at + half))) == 0;
     }
     int last = length - Long.BYTES;
     return ((getLong(one, start) ^ getLong(other, at))

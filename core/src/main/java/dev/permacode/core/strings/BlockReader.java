@@ -66,11 +66,50 @@ public final class BlockReader {
   public boolean isPackedAs(
       Window offsets, Window data, long offset, int index, OpenBlock other, int otherIndex) {
     int at = show(offsets, data, offset, index);
+    return header.labels == null && isPackedAs(data.bytes(), at, other, otherIndex);
+  }
+
+  private boolean isPackedAs(byte[] bytes, int at, OpenBlock other, int otherIndex) {
+    return header.uniform
+        ? other.isPackedAs(otherIndex, header.table.shapes[0], bytes, at)
+        : other.hasKey(otherIndex, header.table, bytes, at);
+  }
+
+  /**
+   * A bit for each pair for which {@link #isPackedAs} holds. It reads all that lies between their
+   * strings in one step, and gives no bit if that is over {@code maxBytes}.
+   */
+  public long packedAlike(
+      Window offsets, Window data, long offset, IndexPairs pairs, OpenBlock other, int maxBytes) {
+    int first = pairs.own[0];
+    int last = pairs.own[pairs.count - 1];
+    if (header.labels != null || (last - first) * Integer.BYTES > maxBytes) {
+      return 0;
+    }
+    int table = header.uniform ? 0 : showOffsets(offsets, offset, first, last);
+    Range range = locate(offsets, NO_OFFSETS, offset, first, last + 1);
+    if (range.length > maxBytes) {
+      return 0;
+    }
+    int block = data.show(range.offset, range.length) - (int) (range.offset - offset);
     byte[] bytes = data.bytes();
-    int tag = header.uniform ? 0 : bytes[at++] & 0xFF;
-    return header.labels == null
-        && tag < Shapes.FIRST_PLAIN_TAG
-        && other.isPackedAs(otherIndex, header.table.shapes[tag], bytes, at);
+    if (header.uniform) {
+      pairs.placeEvenly(block + header.length, header.stride());
+    } else {
+      pairs.placeByOffsets(offsets.bytes(), table, header.table, bytes, block);
+    }
+    long alike = 0;
+    for (int i = pairs.count - 1; i >= 0; i--) {
+      alike = 2 * alike + (isPackedAs(bytes, pairs.starts[i], other, pairs.others[i]) ? 1 : 0);
+    }
+    return alike;
+  }
+
+  /** Shows the offsets that two strings lie between, and returns where the table would start. */
+  private int showOffsets(Window offsets, long offset, int first, int last) {
+    int from = header.placeOfOffset(first);
+    int length = header.placeOfOffset(last) + 2 * Integer.BYTES - from;
+    return offsets.show(offset + from, length) - from + header.length;
   }
 
   /** One string's label. Its code is {@link Codes#NONE} if it has none. */

@@ -153,6 +153,18 @@ public final class OpenBlock {
         && Bytes.equal(own, start + 1, bytes, at, shape.packedLength);
   }
 
+  /** The same, for a key with its tag. */
+  boolean hasKey(int index, Shapes table, byte[] bytes, int at) {
+    int tag = bytes[at] & 0xFF;
+    if (keys != null && !hasLabels() && (keys.shapes().equals(table) || tag >= Shapes.FIRST_PLAIN_TAG)) {
+      Strings own = keys.list();
+      int length = own.length(index);
+      // A key starts with all that decides its length.
+      return length <= bytes.length - at && Bytes.equal(own.bytes(), own.start(index), bytes, at, length);
+    }
+    return tag < Shapes.FIRST_PLAIN_TAG && isPackedAs(index, table.shapes[tag], bytes, at + 1);
+  }
+
   /** Takes strings as a {@link Packer} does. The chosen must rise. */
   public Selection select(int[] chosen, int from, int limit, int maxBytes) {
     if (even != null) {

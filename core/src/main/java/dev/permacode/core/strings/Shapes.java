@@ -36,7 +36,11 @@ public final class Shapes {
 
   private final byte[] firstOfLength;
   private final byte[] nextOfSameLength;
-  private final char[] shortKeyLengths = new char[LONG_TAG];
+  
+  // By tag. A long string's key has 0 bytes here, as has one whose tag names no shape.
+  private final char[] shortKeyLengths = new char[LONG_TAG + 1];
+  private final char[] shortLengths = new char[LONG_TAG + 1];
+
   private final Map<Integer, Shapes> firsts = new ConcurrentHashMap<>();
   private volatile Kernels.@Nullable Packing packing;
 
@@ -53,8 +57,13 @@ public final class Shapes {
     this.firstOfLength = new byte[longest + 1];
     this.nextOfSameLength = new byte[shapes.length];
     for (int tag = 0; tag < LONG_TAG; tag++) {
-      shortKeyLengths[tag] =
-          (char) (1 + (tag < shapes.length ? shapes[tag].packedLength : tag - FIRST_PLAIN_TAG));
+      if (tag < shapes.length) {
+        shortLengths[tag] = (char) shapes[tag].length;
+        shortKeyLengths[tag] = (char) (1 + shapes[tag].packedLength);
+      } else if (tag >= FIRST_PLAIN_TAG) {
+        shortLengths[tag] = (char) (tag - FIRST_PLAIN_TAG);
+        shortKeyLengths[tag] = (char) (1 + shortLengths[tag]);
+      }
     }
     Arrays.fill(firstOfLength, (byte) NO_SHAPE);
     for (int tag = shapes.length - 1; tag >= 0; tag--) {
@@ -141,9 +150,8 @@ public final class Shapes {
 
   int keyLength(byte[] keys, int at) {
     int tag = keys[at] & 0xFF;
-    return tag < FIRST_PLAIN_TAG
-        ? 1 + shapes[tag].packedLength
-        : headerLength(tag) + plainLength(keys, at);
+    int known = shortKeyLengths[tag];
+    return known > 0 ? known : headerLength(tag) + plainLength(keys, at);
   }
 
   /** For any tag but that of a long string. */
@@ -153,10 +161,12 @@ public final class Shapes {
 
   int plainLength(byte[] keys, int at) {
     int tag = keys[at] & 0xFF;
-    if (tag < FIRST_PLAIN_TAG) {
-      return shapes[tag].length;
+    if (shortKeyLengths[tag] > 0) {
+      return shortLengths[tag];
+    } else if (tag != LONG_TAG) {
+      throw new IndexOutOfBoundsException(tag);
     }
-    return tag == LONG_TAG ? (Bytes.getInt(keys, at) >>> 8) & 0xFFFF : tag - FIRST_PLAIN_TAG;
+    return (Bytes.getInt(keys, at) >>> 8) & 0xFFFF;
   }
 
   public static int plainTag(int length) {

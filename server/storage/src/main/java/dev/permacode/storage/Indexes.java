@@ -1,5 +1,7 @@
 package dev.permacode.storage;
 
+import dev.permacode.storage.index.MergeRule;
+
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Scheduler;
@@ -167,7 +169,7 @@ final class Indexes {
 
   /** For a search of so many keys. It first builds any missing runs that are worth their time. */
   View viewFor(ShardHolding shard, Chain chain, long size, int keys) {
-    shard.index.searchedKeys.addAndGet(keys);
+    shard.index.searchedKeys.addAndGet(MergeRule.asScatteredKeys(keys));
     View view = shard.index.view(spec, chain);
     long missing = view.covered() == view.ranks().count() ? 0 : view.unindexed(size);
     if (missing == 0 || !isWorthIndexing(shard.index, view, missing, keys)) {

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageWindow implements BlockReader.Window {
   private static final int SPARE_BYTES = 8;
+ private static final int SPARE_PAGES = 32;
 
   private @Nullable Slab slab;
-  private byte[] bytes = new byte[2 * Pages.DATA_BYTES + SPARE_BYTES];
+  private byte[] bytes = new byte[2 * Pages.STORED_BYTES + SPARE_BYTES];
   private long start;
   private long end;
 
@@ -39,8 +40,8 @@ final class PageWindow implements BlockReader.Window {
     long firstPage = offset >>> Pages.SHIFT;
     int pages = (int) (((offset + length + Pages.DATA_BYTES - 1) >>> Pages.SHIFT) - firstPage);
     byte[] previous = bytes;
-    if (bytes.length < pages * Pages.DATA_BYTES + SPARE_BYTES) {
-      bytes = new byte[pages * Pages.DATA_BYTES + SPARE_BYTES];
+    if (bytes.length < pages * Pages.STORED_BYTES + SPARE_BYTES) {
+      bytes = new byte[(pages + Math.min(pages, SPARE_PAGES)) * Pages.STORED_BYTES + SPARE_BYTES];
     }
     int page = 0;
     long firstByte = firstPage << Pages.SHIFT;
@@ -50,9 +51,7 @@ final class PageWindow implements BlockReader.Window {
       page = kept >>> Pages.SHIFT;
     }
     end = -1;
-    for (; page < pages; page++) {
-      Objects.requireNonNull(slab).readPage(firstPage + page, bytes, page << Pages.SHIFT);
-    }
+    Objects.requireNonNull(slab).readPages(firstPage + page, pages - page, bytes, page << Pages.SHIFT);
     start = firstByte;
     end = firstByte + ((long) pages << Pages.SHIFT);
   }

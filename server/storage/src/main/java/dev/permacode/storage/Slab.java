@@ -187,6 +187,27 @@ final class Slab {
     }
   }
 
+  /** The same for several, whose data it leaves end to end. It needs room for the checksums too. */
+  void readPages(long first, int count, byte[] into, int start) {
+    for (int done = 0, step; done < count; done += step) {
+      step = (int) Math.min(count - done, Pages.PER_EXTENT - ((first + done) & (Pages.PER_EXTENT - 1)));
+      read(positionOf(first + done), into, start + done * Pages.STORED_BYTES, step * Pages.STORED_BYTES);
+    }
+    for (int i = 0; i < count; i++) {
+      checkPage(first + i, into, start + i * Pages.STORED_BYTES);
+    }
+    for (int i = 1; i < count; i++) {
+      System.arraycopy(into, start + i * Pages.STORED_BYTES, into, start + i * Pages.DATA_BYTES, Pages.DATA_BYTES);
+    }
+  }
+
+  /** A page that is not sound is read again. */
+  private void checkPage(long page, byte[] bytes, int start) {
+    if (!Pages.isSound(bytes, start, header.salt(), page)) {
+      readPage(page, bytes, start);
+    }
+  }
+
   private boolean readsSoundly(long page, byte[] into, int start) {
     read(positionOf(page), into, start, Pages.STORED_BYTES);
     return Pages.isSound(into, start, header.salt(), page);
@@ -261,9 +282,7 @@ final class Slab {
       throw blame(e);
     }
     for (int i = 0; i < pages; i++) {
-      if (!Pages.isSound(into, i * Pages.STORED_BYTES, header.salt(), first + i)) {
-        readPage(first + i, into, i * Pages.STORED_BYTES);
-      }
+      checkPage(first + i, into, i * Pages.STORED_BYTES);
     }
   }
 

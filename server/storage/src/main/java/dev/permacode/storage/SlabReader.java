@@ -1,5 +1,8 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.strings.IndexPairs;
+import dev.permacode.storage.index.Pairs;
+
 import dev.permacode.core.strings.BlockReader;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Label;
@@ -19,6 +22,8 @@ final class SlabReader {
   private static final int HEADER_BYTES = 4 << 10;
 
   private static final int MOST_BYTES_TO_SKIP = 16 << 10;
+  private static final int CLOSE_BYTES = 2 * Pages.DATA_BYTES;
+  private static final int LEAST_COMPARED_TOGETHER = 8;
   private static final int[] NO_OFFSETS = {};
 
   private final PageWindow offsets = new PageWindow();
@@ -26,7 +31,8 @@ final class SlabReader {
   private final Strings stored = new Strings(1, 128);
   private final Function<Slab, Slab.Opened> opener;
   private final boolean fromDisk;
-  private Slab slab;
+  private @Nullable IndexPairs pairs;
+ private Slab slab;
   private Slab.Opened opened;
   private int stringBlock;
 
@@ -75,6 +81,31 @@ final class SlabReader {
     BlockReader header = enterBlockOf(ordinal);
     return !(fromDisk && header.hasOffsets())
         && header.isPackedAs(offsets, data, blockOffset, indexInBlock(ordinal), strings, index);
+  }
+
+  /** The ordinal after the last of the block that has this one. */
+  int endOfBlock(int ordinal) {
+    moveToBlockOf(ordinal);
+    return endOfBlock;
+  }
+
+  /**
+   * A bit for some of the matches for which {@link #holdsPacked} is true: for all, if they lie so
+   * close that reading the pages between them costs less than waiting for each.
+   *
+   * @param matches sorted pairs of an ordinal less {@code shift}, in one block, and an index
+   */
+  long holdsManyPacked(long[] matches, int from, int to, long shift, OpenBlock strings) {
+    if (fromDisk || to - from < LEAST_COMPARED_TOGETHER) {
+      return 0;
+    }
+    pairs = pairs == null ? new IndexPairs() : pairs;
+    BlockReader header = enterBlockOf((int) (Pairs.first(matches[from]) + shift));
+    for (int i = from; i < to; i++) {
+      long match = matches[i];
+      pairs.setLast(i - from, indexInBlock((int) (Pairs.first(match) + shift)), Pairs.second(match));
+    }
+    return header.packedAlike(offsets, data, blockOffset, pairs, strings, (to - from) * CLOSE_BYTES);
   }
 
   long hashAt(int ordinal, KeyedHash hash) {

@@ -1,5 +1,7 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.strings.IndexPairs;
+
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
@@ -102,15 +104,21 @@ final class StringSearch {
     }
     try {
       SlabReader stored = readerOf(at.slab());
-      for (int i = from; i < end; i++) {
-        long match = matches[i];
-        int step = Objects.checkIndex((int) (Pairs.first(match) - first), span + 1);
-        int key = Pairs.second(match);
-        outcome.accept(
-            key,
-            stored.holdsPacked(ordinal + step, strings, key)
-                ? code + step
-                : codeIfSame(stored, ordinal + step, code + step, strings.alone(key, one)));
+      for (int next = from, stop; next < end; next = stop) {
+        long shift = ordinal - first;
+        long limit = stored.endOfBlock((int) (Pairs.first(matches[next]) + shift)) - shift;
+        stop = endBelow(limit, matches, next + 1, Math.min(end, next + IndexPairs.MOST));
+        long alike = stored.holdsManyPacked(matches, next, stop, shift, strings);
+        for (int i = next; i < stop; i++, alike >>>= 1) {
+          long match = matches[i];
+          int step = Objects.checkIndex((int) (Pairs.first(match) - first), span + 1);
+          int key = Pairs.second(match);
+          outcome.accept(
+              key,
+              (alike & 1) != 0 || stored.holdsPacked(ordinal + step, strings, key)
+                  ? code + step
+                  : codeIfSame(stored, ordinal + step, code + step, strings.alone(key, one)));
+        }
       }
     } catch (IndexOutOfBoundsException e) {
       throw at.slab().markChanged();
@@ -119,6 +127,9 @@ final class StringSearch {
   }
 
   private static int endBelow(long limit, long[] matches, int from, int to) {
+    if (Pairs.first(matches[to - 1]) < limit) {
+      return to;
+    }
     int found = Arrays.binarySearch(matches, from, to, Pairs.of(limit, 0) - 1);
     return Math.abs(found + 1);
   }

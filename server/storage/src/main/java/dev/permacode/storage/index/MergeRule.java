@@ -29,12 +29,23 @@ public final class MergeRule {
    */
   private static final int ENTRIES_PER_KEY = 8;
 
+  /** More keys than this in one search share the pages of small runs. */
+  private static final int MOST_SCATTERED = 128;
+
+  /** A further run then costs so many keys as much as it costs a lone one. */
+  private static final int DENSE_PER_SCATTERED = 128;
+
   private MergeRule() {}
+
+  /** How much a search for so many keys would gain by a merge, in keys that each read a page. */
+  public static int asScatteredKeys(int keys) {
+    return Math.max(Math.min(keys, MOST_SCATTERED), keys / DENSE_PER_SCATTERED);
+  }
 
   /**
    * Two or more neighbours, or none.
    *
-   * @param searchedKeys how many the shard has been searched for since its last merge
+   * @param searchedKeys the shard's searches since its last merge, {@link #asScatteredKeys}
    */
   public static List<Run> choose(List<Run> runs, long searchedKeys) {
     for (int i = 0; i < runs.size() - 1; i++) {

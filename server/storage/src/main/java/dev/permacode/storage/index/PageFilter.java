@@ -43,12 +43,14 @@ final class PageFilter {
   private int test(long[] keys, int from, int to, long[] into, int mask) {
     byte[] slots = stamps;
     byte current = stamp;
+ int inSlots = mask & (slots.length - 1);
     int count = 0;
     for (int i = from; i < to; i++) {
       long key = keys[i];
-      into[count] = key;
-      int other = (slots[(int) Pairs.first(key) & mask & (slots.length - 1)] ^ current) & 0xFF;
-      count += (other - 1) >>> 31;
+      // So few pass that a branch costs less than doing without.
+      if (slots[(int) Pairs.first(key) & inSlots] == current) {
+        into[count++] = key;
+      }
     }
     return count;
   }

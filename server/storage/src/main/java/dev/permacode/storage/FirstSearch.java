@@ -40,7 +40,9 @@ final class FirstSearch {
   private final long[] codes;
   private final Known known;
   private final boolean someKnown;
-  private boolean someDiffered;
+  
+  /** Pairs that start with a key which has matched another string's entry. */
+  private final Pairs differing = new Pairs();
 
   /** Among the codes up to {@code size}. */
   FirstSearch(Lookup lookup, long size, OpenBlock strings, long[] hashes, Known known) {
@@ -65,18 +67,19 @@ final class FirstSearch {
       Part part = parts.get(i);
       counts[i] = part.view.ranks().countThrough(size);
       if (someKnown) {
-        wantThoseWith(Codes.NONE, part);
+        wantUnknown(part);
       } else {
         lookup.want(hashes, part.from, part.to);
       }
       starts[i + 1] = lookup.wanted.count();
     }
-    someDiffered = false;
+    differing.clear();
     searchRuns(parts, counts, starts, true);
-    if (someDiffered) {
+    if (differing.count() > 0) {
+ differing.sortFrom(0);
       lookup.clear();
-      for (int i = 0; i < counts.length; i++) {
-        wantThoseWith(MATCHED, parts.get(i));
+      for (int i = 0, next = 0; i < counts.length; i++) {
+ next = wantSpared(next, parts.get(i));
         starts[i + 1] = lookup.wanted.count();
       }
       searchRuns(parts, counts, starts, false);
@@ -86,15 +89,25 @@ final class FirstSearch {
     }
   }
 
-  private void wantThoseWith(long code, Part part) {
-    IntStream.Builder keys = IntStream.builder();
-    for (int key = part.from; key < part.to; key++) {
-      if (codes[key] == code) {
-        keys.add(key);
+  private void wantUnknown(Part part) {
+    int[] keys = IntStream.range(part.from, part.to).filter(key -> codes[key] == Codes.NONE).toArray();
+    lookup.want(hashes, keys, 0, keys.length);
+  }
+
+  /** Takes the part's differing keys, which start at {@code from}, and returns their end. */
+  private int wantSpared(int from, Part part) {
+    IntStream.Builder spared = IntStream.builder();
+    int next = from;
+    for (; next < differing.count() && Pairs.first(differing.get(next)) < part.to; next++) {
+      int key = (int) Pairs.first(differing.get(next));
+      if (codes[key] == MATCHED) {
+        codes[key] = Codes.NONE;
+        spared.add(key);
       }
     }
-    int[] chosen = keys.build().toArray();
-    lookup.want(hashes, chosen, 0, chosen.length);
+    int[] keys = spared.build().toArray();
+    lookup.want(hashes, keys, 0, keys.length);
+    return next;
   }
 
   /** Part i has the wanted from {@code starts[i]} on. */
@@ -121,7 +134,7 @@ final class FirstSearch {
 
   private void note(int key, long code) {
     if (code == Codes.NONE) {
-      someDiffered = true;
+      differing.add(Pairs.of(key, 0));
     } else {
       codes[key] = code;
       if (someKnown) {

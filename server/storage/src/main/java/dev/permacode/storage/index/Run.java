@@ -97,7 +97,11 @@ public final class Run {
     return header.target() != StoredRun.Target.STRETCH;
   }
 
-  boolean isInPlace() {
+  boolean isTagged() {
+ return TaggedPage.isFor(header.target(), header.count());
+ }
+
+ boolean isInPlace() {
     return header.target() == StoredRun.Target.SAME_PLACE;
   }
 

@@ -16,7 +16,7 @@ import dev.permacode.core.Digests;
  * checksum  the page's last 4 bytes
  * </pre>
  *
- * A page's highest fingerprint is the next one's lowest, so a page proves a miss by itself.
+ * A page's highest fingerprint is the next one's lowest, so a page proves a miss by itself. Most runs that name ranks have {@link TaggedPage}s.
  */
 final class RunPage {
 
@@ -46,6 +46,7 @@ final class RunPage {
   int lowBits;
   private int valueBits;
   private boolean inPlace;
+ boolean tagged;
 
   void read(Run run, int number) {
     run.read((long) number * BYTES, bytes, 0, BYTES);
@@ -67,9 +68,10 @@ final class RunPage {
     firstEntry = (int) counts;
     count = (int) (counts >>> 32) & 0xFFFF;
     buckets = (int) (counts >>> 48);
-    lowsAt = lowsAt(buckets, count);
+    tagged = run.isTagged();
+ lowsAt = lowsAt(tagged, buckets, count);
     lowBits = run.header.lowBits();
-    valuesAt = lowsAt + count * lowBits;
+    valuesAt = lowsAt + count * storedLowBits(tagged, lowBits);
     valueBits = run.header.valueBits();
     inPlace = run.isInPlace();
   }
@@ -80,8 +82,12 @@ final class RunPage {
     words[1] = firstEntry | (long) count << 32 | (long) buckets << 48;
   }
 
-  static int lowsAt(int buckets, int count) {
-    return BUCKETS_AT + buckets + count + CLOSING_BITS;
+  static int lowsAt(boolean tagged, int buckets, int count) {
+    return tagged ? Byte.SIZE * (TaggedPage.tagsAt(buckets) + count) : BUCKETS_AT + buckets + count + CLOSING_BITS;
+  }
+
+  static int storedLowBits(boolean tagged, int lowBits) {
+    return tagged ? lowBits - Byte.SIZE : lowBits;
   }
 
   long bitsAt(int bit) {
@@ -99,9 +105,12 @@ final class RunPage {
    * right.
    */
   boolean decode(long[] entries) {
-    int found = decodeBuckets(entries);
-    long lastBucket = found == 0 ? 0 : entries[found - 1] - (lowest >>> lowBits) + 1;
-    append(entries, lowsAt, lowBits, lowBits);
+    boolean counted = tagged ? TaggedPage.decodeBuckets(this, entries) : decodeBuckets(entries) == count;
+    long lastBucket = count == 0 ? 0 : entries[count - 1] - (lowest >>> lowBits) + 1;
+    if (tagged) {
+      appendTags(entries);
+    }
+    append(entries, lowsAt, storedLowBits(tagged, lowBits), storedLowBits(tagged, lowBits));
     if (inPlace) {
       for (int i = 0, first = firstEntry, end = count; i < end; i++) {
         entries[i] = Pairs.of(entries[i], first + i);
@@ -109,7 +118,7 @@ final class RunPage {
     } else {
       append(entries, valuesAt, valueBits, Pairs.SECOND_BITS);
     }
-    return found == count && lastBucket == buckets;
+    return counted && lastBucket == buckets;
   }
 
   private int decodeBuckets(long[] entries) {
@@ -137,6 +146,12 @@ final class RunPage {
       ones = fourth & (fourth - 1);
     }
     return to;
+  }
+
+  private void appendTags(long[] entries) {
+    for (int i = 0, end = count, at = TaggedPage.tagsAt(buckets); i < end; i++) {
+      entries[i] = entries[i] << Byte.SIZE | (bytes[at + i] & 0xFF);
+    }
   }
 
   /** Shifts each entry up, and puts its field below. It takes two from a word where they fit. */

@@ -32,7 +32,7 @@ public final class RunScan {
     this.run = run;
     this.outline = Outline.read(run);
     this.ahead = new byte[Math.min(PAGES_PER_READ, run.header.pages()) * RunPage.BYTES];
-    this.entries = new long[RunPage.ROOM_BITS / (1 + run.header.lowBits()) + RunPage.SPARE_ENTRIES];
+    this.entries = new long[RunPage.ROOM_BITS / run.header.lowBits() + RunPage.SPARE_ENTRIES];
   }
 
   public static void check(Run run) {

@@ -15,7 +15,8 @@ final class RunWriter {
 
   private final RunOutput output;
   private final Target target;
-  private final int lowBits;
+  private final boolean tagged;
+ private final int lowBits;
   private final int valueBits;
   private final long salt;
   private final IntStream.Builder pageStarts = IntStream.builder();
@@ -31,11 +32,12 @@ final class RunWriter {
   RunWriter(RunOutput output, Target target, int count, int values) {
     this.output = output;
     this.target = target;
-    this.lowBits = Long.numberOfTrailingZeros(Long.highestOneBit(WIDEST_BUCKETS / count));
+    this.tagged = TaggedPage.isFor(target, count);
+ this.lowBits = tagged ? TaggedPage.lowBitsFor(count) : Long.numberOfTrailingZeros(Long.highestOneBit(WIDEST_BUCKETS / count));
     this.valueBits =
         target == Target.SAME_PLACE ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(values - 1);
     this.salt = output.newSalt();
-    this.waiting = new long[RunPage.ROOM_BITS / (1 + lowBits + valueBits) + 1];
+    this.waiting = new long[1 + (tagged ? TaggedPage.MOST_ENTRIES : RunPage.ROOM_BITS / (1 + lowBits + valueBits))];
   }
 
   /** Takes entries, in any order, that all come after the earlier ones. */
@@ -54,9 +56,7 @@ final class RunWriter {
     for (int tooMany = Math.min(entries.count(), from + waiting.length - 1 - waitingCount) + 1;
         tooMany - fitting > 1 && bucketOf(entries.get(from)) >= lastBucket(); ) {
       int end = (fitting + tooMany) >>> 1;
-      long bits =
-          bucketOf(entries.get(end - 1)) + (waitingCount + end - from) * (1L + lowBits + valueBits);
-      if (bits < RunPage.ROOM_BITS) {
+      if (fits(bucketOf(entries.get(end - 1)) + 1, waitingCount + end - from)) {
         fitting = end;
       } else {
         tooMany = end;
@@ -65,6 +65,14 @@ final class RunWriter {
     System.arraycopy(entries.array(), from, waiting, waitingCount, fitting - from);
     waitingCount += fitting - from;
     return fitting;
+  }
+
+  private boolean fits(long buckets, int count) {
+    return buckets < RunPage.ROOM_BITS && valuesAt((int) buckets, count) + count * valueBits <= Byte.SIZE * RunPage.CHECKSUM_AT;
+  }
+
+  private int valuesAt(int buckets, int count) {
+    return RunPage.lowsAt(tagged, buckets, count) + count * RunPage.storedLowBits(tagged, lowBits);
   }
 
   private long lastBucket() {
@@ -78,17 +86,22 @@ final class RunWriter {
   private void writePage(long highest) {
     int count = waitingCount;
     int buckets = count == 0 ? 0 : (int) bucketOf(waiting[count - 1]) + 1;
-    int lowsAt = RunPage.lowsAt(buckets, count);
+    
     Arrays.fill(words, 0);
     RunPage.putHeader(words, lowest, highest, written, count, buckets);
-    putBuckets(count);
+    if (!tagged) {
+putBuckets(count);
+}
     waiting[count] = 0;
-    putFields(lowsAt, Pairs.SECOND_BITS, lowBits, count);
-    putFields(lowsAt + count * lowBits, 0, valueBits, valueBits == 0 ? 0 : count);
+    putFields(RunPage.lowsAt(tagged, buckets, count), Pairs.SECOND_BITS, RunPage.storedLowBits(tagged, lowBits), count);
+putFields(valuesAt(buckets, count), 0, valueBits, valueBits == 0 ? 0 : count);
     for (int word = 0; word < words.length - 1; word++) {
       Bytes.setLong(page, word * Long.BYTES, words[word]);
     }
-    RunPage.seal(page, RunPage.CHECKSUM_AT, salt, pages++);
+    if (tagged) {
+TaggedPage.putBuckets(waiting, count, lowBits, lowest >>> lowBits, buckets, page);
+}
+RunPage.seal(page, RunPage.CHECKSUM_AT, salt, pages++);
     output.write(page, page.length);
     pageStarts.add((int) lowest);
     lowest = highest;

@@ -61,7 +61,9 @@ public final class Bytes {
       return Arrays.equals(one, start, start + length, other, at, at + length);
     } else if (length < Long.BYTES) {
       int half = length - Integer.BYTES;
-      return ((getInt(one, start) ^ getInt(other, at)) | (getInt(one, start + half) ^ getInt(other, at + half))) == 0;
+      return ((getInt(one, start) ^ getInt(other, at))
+              | (getInt(one, start + half) ^ getInt(other, at + half)))
+          == 0;
     }
     int last = length - Long.BYTES;
     return ((getLong(one, start) ^ getLong(other, at))

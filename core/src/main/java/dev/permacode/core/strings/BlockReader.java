@@ -76,17 +76,17 @@ public final class BlockReader {
   }
 
   /**
-   * A bit for each pair for which {@link #isPackedAs} holds. It reads all that lies between their
-   * strings in one step, and gives no bit if that is over {@code maxBytes}.
+   * A bit for each pair of equal strings. It reads all that lies between them in one step, and
+   * gives no bit if that is over {@code maxBytes}, or if they have labels.
    */
-  public long packedAlike(
+  public long equalPairs(
       Window offsets, Window data, long offset, IndexPairs pairs, OpenBlock other, int maxBytes) {
     int first = pairs.own[0];
     int last = pairs.own[pairs.count - 1];
-    if (header.labels != null || (last - first) * Integer.BYTES > maxBytes) {
+    if (header.labels != null || other.hasLabels() || (last - first) * Integer.BYTES > maxBytes) {
       return 0;
     }
-    int table = header.uniform ? 0 : showOffsets(offsets, offset, first, last);
+
     Range range = locate(offsets, NO_OFFSETS, offset, first, last + 1);
     if (range.length > maxBytes) {
       return 0;
@@ -96,13 +96,34 @@ public final class BlockReader {
     if (header.uniform) {
       pairs.placeEvenly(block + header.length, header.stride());
     } else {
+      int table = showOffsets(offsets, offset, first, last);
       pairs.placeByOffsets(offsets.bytes(), table, header.table, bytes, block);
     }
-    long alike = 0;
-    for (int i = pairs.count - 1; i >= 0; i--) {
-      alike = 2 * alike + (isPackedAs(bytes, pairs.starts[i], other, pairs.others[i]) ? 1 : 0);
+    EvenKeys even = other.even();
+    if (header.uniform
+        && even != null
+        && even.isFewWords()
+        && even.shape().isSameAs(header.table.shapes[0])) {
+      return pairs.equalWords(bytes, even);
     }
-    return alike;
+    long equal = 0;
+    for (int i = pairs.count - 1; i >= 0; i--) {
+      int at = pairs.starts[i];
+      int index = pairs.others[i];
+      equal =
+          2 * equal
+              + (isPackedAs(bytes, at, other, index)
+                      || unpacksAs(bytes, at, other, index, pairs.unpacked)
+                  ? 1
+                  : 0);
+    }
+    return equal;
+  }
+
+  private boolean unpacksAs(byte[] bytes, int at, OpenBlock other, int otherIndex, Strings room) {
+    room.clear();
+    add(bytes, at, room);
+    return other.equal(otherIndex, room, 0);
   }
 
   /** Shows the offsets that two strings lie between, and returns where the table would start. */
@@ -229,9 +250,10 @@ public final class BlockReader {
       int start = keyOffsets[from / KEYS_PER_OFFSET];
       return new Range(offset + start, keyOffsets[(to - 1) / KEYS_PER_OFFSET + 1] - start);
     }
-    long start = locate(offsets, offset, from).offset;
-    Range last = locate(offsets, offset, to - 1);
-    return new Range(start, (int) (last.offset - start) + last.length);
+    int table = showOffsets(offsets, offset, from, to - 1);
+    int start = Bytes.getInt(offsets.bytes(), table + Integer.BYTES * (from / GROUP));
+    int end = Bytes.getInt(offsets.bytes(), table + Integer.BYTES * ((to - 1) / GROUP + 1));
+    return new Range(offset + start, end - start);
   }
 
   /** Adds those strings to a list, from those bytes. */

@@ -4,6 +4,8 @@ import dev.permacode.core.Bytes;
 
 /** The strings of a uniform block with no labels, which are used where they lie. */
 record EvenKeys(Shapes table, byte[] block, int start, int count) {
+  private static final int KEYS_AT_ONCE = 256;
+
   Shape shape() {
     return table.shapes[0];
   }
@@ -61,9 +63,41 @@ record EvenKeys(Shapes table, byte[] block, int start, int count) {
     byte[] selected = Packer.emptyUniform(table, 0, to - from);
     int stride = shape().packedLength;
     int at = selected.length - PackedBlock.PADDING - (to - from) * stride;
-    for (int i = from; i < to; i++, at += stride) {
-      Bytes.copy(block, start + chosen[i] * stride, selected, at, stride);
+    for (int first = from; first < to; first += KEYS_AT_ONCE) {
+      copy(
+          chosen,
+          first,
+          Math.min(to, first + KEYS_AT_ONCE),
+          selected,
+          at + (first - from) * stride);
     }
     return selected;
+  }
+
+  private void copy(int[] chosen, int from, int to, byte[] into, int at) {
+    int stride = shape().packedLength;
+    if (isFewWords()) {
+      for (int word = 0; word < stride; word += Long.BYTES) {
+        int inKey = Math.min(word, stride - Long.BYTES);
+        copyWords(start + inKey, chosen, from, to, into, at + inKey);
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        Bytes.copy(block, startOf(chosen[i]), into, at + (i - from) * stride, stride);
+      }
+    }
+  }
+
+  /** Such keys are quickest taken a word of each at a time. */
+  boolean isFewWords() {
+    return shape().packedLength >= Long.BYTES && shape().packedLength <= 4 * Long.BYTES;
+  }
+
+  private void copyWords(int firstWord, int[] chosen, int from, int to, byte[] into, int first) {
+    byte[] keys = block;
+    int stride = shape().packedLength;
+    for (int i = from, at = first; i < to; i++, at += stride) {
+      Bytes.setLong(into, at, Bytes.getLong(keys, firstWord + chosen[i] * stride));
+    }
   }
 }

@@ -19,17 +19,51 @@ public final class IndexPairs {
 
   int count;
 
+  /** Room for one stored string. */
+  final Strings unpacked = new Strings(1, 128);
+
   /** Sets a pair, and makes it the last. */
   public void setLast(int number, int ownIndex, int otherIndex) {
+    if (number > 0 && ownIndex < own[number - 1]) {
+      throw new IndexOutOfBoundsException(ownIndex);
+    }
     own[number] = ownIndex;
     others[number] = otherIndex;
     count = number + 1;
+  }
+
+  public boolean has(int number, int ownIndex, int otherIndex) {
+    return own[number] == ownIndex && others[number] == otherIndex;
   }
 
   void placeEvenly(int firstKey, int stride) {
     for (int i = 0; i < count; i++) {
       starts[i] = firstKey + own[i] * stride;
     }
+  }
+
+  /** A bit for each pair whose stored key, which has been placed, has the other's bytes. */
+  long equalWords(byte[] stored, EvenKeys keys) {
+    int stride = keys.shape().packedLength;
+    long equal = -1L >>> (MOST - count);
+    for (int word = 0; word < stride; word += Long.BYTES) {
+      equal &= ~differing(stored, keys, Math.min(word, stride - Long.BYTES));
+    }
+    return equal;
+  }
+
+  private long differing(byte[] stored, EvenKeys keys, int inKey) {
+    byte[] block = keys.block();
+    int first = keys.start() + inKey;
+    int stride = keys.shape().packedLength;
+    long differing = 0;
+    for (int i = 0; i < count; i++) {
+      if (Bytes.getLong(stored, starts[i] + inKey)
+          != Bytes.getLong(block, first + others[i] * stride)) {
+        differing |= 1L << i;
+      }
+    }
+    return differing;
   }
 
   /** The table of offsets would start at {@code table}, and the block at {@code block}. */

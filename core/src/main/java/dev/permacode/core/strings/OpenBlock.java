@@ -137,6 +137,12 @@ public final class OpenBlock {
     return both.compare(0, both, 1);
   }
 
+  boolean equal(int index, Strings other, int otherIndex) {
+    return even == null
+        ? plain.equal(index, other, otherIndex)
+        : alone(index, plain).equal(0, other, otherIndex);
+  }
+
   /** Whether a string was packed by the same shape, to the same bytes. */
   boolean isPackedAs(int index, Shape shape, byte[] bytes, int at) {
     if (even != null) {
@@ -156,11 +162,14 @@ public final class OpenBlock {
   /** The same, for a key with its tag. */
   boolean hasKey(int index, Shapes table, byte[] bytes, int at) {
     int tag = bytes[at] & 0xFF;
-    if (keys != null && !hasLabels() && (keys.shapes().equals(table) || tag >= Shapes.FIRST_PLAIN_TAG)) {
+    if (keys != null
+        && !hasLabels()
+        && (keys.shapes().equals(table) || tag >= Shapes.FIRST_PLAIN_TAG)) {
       Strings own = keys.list();
       int length = own.length(index);
       // A key starts with all that decides its length.
-      return length <= bytes.length - at && Bytes.equal(own.bytes(), own.start(index), bytes, at, length);
+      return length <= bytes.length - at
+          && Bytes.equal(own.bytes(), own.start(index), bytes, at, length);
     }
     return tag < Shapes.FIRST_PLAIN_TAG && isPackedAs(index, table.shapes[tag], bytes, at + 1);
   }

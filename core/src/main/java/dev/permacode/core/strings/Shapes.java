@@ -36,7 +36,7 @@ public final class Shapes {
 
   private final byte[] firstOfLength;
   private final byte[] nextOfSameLength;
-  
+
   // By tag. A long string's key has 0 bytes here, as has one whose tag names no shape.
   private final char[] shortKeyLengths = new char[LONG_TAG + 1];
   private final char[] shortLengths = new char[LONG_TAG + 1];

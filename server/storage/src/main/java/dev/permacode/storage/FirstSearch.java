@@ -40,7 +40,7 @@ final class FirstSearch {
   private final long[] codes;
   private final Known known;
   private final boolean someKnown;
-  
+
   /** Pairs that start with a key which has matched another string's entry. */
   private final Pairs differing = new Pairs();
 
@@ -76,10 +76,10 @@ final class FirstSearch {
     differing.clear();
     searchRuns(parts, counts, starts, true);
     if (differing.count() > 0) {
- differing.sortFrom(0);
+      differing.sortFrom(0);
       lookup.clear();
       for (int i = 0, next = 0; i < counts.length; i++) {
- next = wantSpared(next, parts.get(i));
+        next = wantSpared(next, parts.get(i));
         starts[i + 1] = lookup.wanted.count();
       }
       searchRuns(parts, counts, starts, false);
@@ -90,7 +90,8 @@ final class FirstSearch {
   }
 
   private void wantUnknown(Part part) {
-    int[] keys = IntStream.range(part.from, part.to).filter(key -> codes[key] == Codes.NONE).toArray();
+    int[] keys =
+        IntStream.range(part.from, part.to).filter(key -> codes[key] == Codes.NONE).toArray();
     lookup.want(hashes, keys, 0, keys.length);
   }
 

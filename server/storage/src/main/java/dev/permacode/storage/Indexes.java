@@ -1,7 +1,5 @@
 package dev.permacode.storage;
 
-import dev.permacode.storage.index.MergeRule;
-
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Scheduler;
@@ -12,6 +10,7 @@ import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.DamagedRun;
 import dev.permacode.storage.index.IndexFile;
 import dev.permacode.storage.index.IndexFileWriter;
+import dev.permacode.storage.index.MergeRule;
 import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunMerge;
 import dev.permacode.storage.index.RunOutput;

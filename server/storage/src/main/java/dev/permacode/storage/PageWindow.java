@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageWindow implements BlockReader.Window {
   private static final int SPARE_BYTES = 8;
- private static final int SPARE_PAGES = 32;
+  private static final int SPARE_PAGES = 32;
 
   private @Nullable Slab slab;
   private byte[] bytes = new byte[2 * Pages.STORED_BYTES + SPARE_BYTES];
@@ -51,7 +51,8 @@ final class PageWindow implements BlockReader.Window {
       page = kept >>> Pages.SHIFT;
     }
     end = -1;
-    Objects.requireNonNull(slab).readPages(firstPage + page, pages - page, bytes, page << Pages.SHIFT);
+    Objects.requireNonNull(slab)
+        .readPages(firstPage + page, pages - page, bytes, page << Pages.SHIFT);
     start = firstByte;
     end = firstByte + ((long) pages << Pages.SHIFT);
   }

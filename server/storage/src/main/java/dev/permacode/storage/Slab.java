@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,14 +191,25 @@ final class Slab {
   /** The same for several, whose data it leaves end to end. It needs room for the checksums too. */
   void readPages(long first, int count, byte[] into, int start) {
     for (int done = 0, step; done < count; done += step) {
-      step = (int) Math.min(count - done, Pages.PER_EXTENT - ((first + done) & (Pages.PER_EXTENT - 1)));
-      read(positionOf(first + done), into, start + done * Pages.STORED_BYTES, step * Pages.STORED_BYTES);
+      step =
+          (int)
+              Math.min(count - done, Pages.PER_EXTENT - ((first + done) & (Pages.PER_EXTENT - 1)));
+      read(
+          positionOf(first + done),
+          into,
+          start + done * Pages.STORED_BYTES,
+          step * Pages.STORED_BYTES);
     }
     for (int i = 0; i < count; i++) {
       checkPage(first + i, into, start + i * Pages.STORED_BYTES);
     }
     for (int i = 1; i < count; i++) {
-      System.arraycopy(into, start + i * Pages.STORED_BYTES, into, start + i * Pages.DATA_BYTES, Pages.DATA_BYTES);
+      System.arraycopy(
+          into,
+          start + i * Pages.STORED_BYTES,
+          into,
+          start + i * Pages.DATA_BYTES,
+          Pages.DATA_BYTES);
     }
   }
 
@@ -256,12 +268,12 @@ final class Slab {
   }
 
   /** A long range of the slab's bytes, checked, as one step of a pass through them. */
-  byte[] scan(long offset, int length, Priority priority) {
+  byte[] scan(long offset, int length, Priority priority, IntFunction<byte[]> scratch) {
     Objects.checkFromIndexSize(offset, length, header.length());
     byte[] bytes = new byte[length];
     long end = Math.ceilDiv(offset + length, Pages.DATA_BYTES);
     long page = offset >>> Pages.SHIFT;
-    byte[] stored = new byte[(int) Math.min(end - page, PAGES_PER_SCAN) * Pages.STORED_BYTES];
+    byte[] stored = scratch.apply((int) Math.min(end - page, PAGES_PER_SCAN) * Pages.STORED_BYTES);
     for (int done = 0, pages; page < end; page += pages) {
       pages = (int) Math.min(end - page, PAGES_PER_SCAN - page % PAGES_PER_SCAN);
       scanPages(page, stored, pages, priority);

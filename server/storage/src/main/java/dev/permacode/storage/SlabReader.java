@@ -1,9 +1,7 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.strings.IndexPairs;
-import dev.permacode.storage.index.Pairs;
-
 import dev.permacode.core.strings.BlockReader;
+import dev.permacode.core.strings.IndexPairs;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Label;
 import dev.permacode.core.strings.OpenBlock;
@@ -11,6 +9,7 @@ import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
+import dev.permacode.storage.index.Pairs;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,8 @@ final class SlabReader {
   private final Function<Slab, Slab.Opened> opener;
   private final boolean fromDisk;
   private @Nullable IndexPairs pairs;
- private Slab slab;
+  private byte[] scratch = {};
+  private Slab slab;
   private Slab.Opened opened;
   private int stringBlock;
 
@@ -90,12 +90,12 @@ final class SlabReader {
   }
 
   /**
-   * A bit for some of the matches for which {@link #holdsPacked} is true: for all, if they lie so
-   * close that reading the pages between them costs less than waiting for each.
+   * A bit for some of the matches whose strings it holds: for all, if they lie so close that
+   * reading the pages between them costs less than waiting for each.
    *
    * @param matches sorted pairs of an ordinal less {@code shift}, in one block, and an index
    */
-  long holdsManyPacked(long[] matches, int from, int to, long shift, OpenBlock strings) {
+  long holdsMany(long[] matches, int from, int to, long shift, OpenBlock strings) {
     if (fromDisk || to - from < LEAST_COMPARED_TOGETHER) {
       return 0;
     }
@@ -103,9 +103,15 @@ final class SlabReader {
     BlockReader header = enterBlockOf((int) (Pairs.first(matches[from]) + shift));
     for (int i = from; i < to; i++) {
       long match = matches[i];
-      pairs.setLast(i - from, indexInBlock((int) (Pairs.first(match) + shift)), Pairs.second(match));
+      pairs.setLast(
+          i - from, indexInBlock((int) (Pairs.first(match) + shift)), Pairs.second(match));
     }
-    return header.packedAlike(offsets, data, blockOffset, pairs, strings, (to - from) * CLOSE_BYTES);
+    return header.equalPairs(offsets, data, blockOffset, pairs, strings, (to - from) * CLOSE_BYTES);
+  }
+
+  /** Whether this is what the last {@link #holdsMany} compared for one of its bits (R4). */
+  boolean compared(int bit, int ordinal, int index) {
+    return pairs != null && pairs.has(bit, indexInBlock(ordinal), index);
   }
 
   long hashAt(int ordinal, KeyedHash hash) {
@@ -260,11 +266,22 @@ final class SlabReader {
   /** A whole block of strings, still packed. */
   byte[] block(int block, Priority priority) {
     byte[] packed =
-        slab.scan(contents().blockOffsets()[block], contents().blockLengths()[block], priority);
+        slab.scan(
+            contents().blockOffsets()[block],
+            contents().blockLengths()[block],
+            priority,
+            this::scratch);
     if (!opened.contents().guide().isTrueOf(block, packed)) {
       throw slab.markWrongStrings();
     }
     return packed;
+  }
+
+  private byte[] scratch(int bytes) {
+    if (scratch.length < bytes) {
+      scratch = new byte[bytes + bytes / 8];
+    }
+    return scratch;
   }
 
   Contents contents() {

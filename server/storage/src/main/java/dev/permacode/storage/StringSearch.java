@@ -1,9 +1,8 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.strings.IndexPairs;
-
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.IndexPairs;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
@@ -108,14 +107,15 @@ final class StringSearch {
         long shift = ordinal - first;
         long limit = stored.endOfBlock((int) (Pairs.first(matches[next]) + shift)) - shift;
         stop = endBelow(limit, matches, next + 1, Math.min(end, next + IndexPairs.MOST));
-        long alike = stored.holdsManyPacked(matches, next, stop, shift, strings);
-        for (int i = next; i < stop; i++, alike >>>= 1) {
+        long equal = stored.holdsMany(matches, next, stop, shift, strings);
+        for (int i = next; i < stop; i++, equal >>>= 1) {
           long match = matches[i];
           int step = Objects.checkIndex((int) (Pairs.first(match) - first), span + 1);
           int key = Pairs.second(match);
           outcome.accept(
               key,
-              (alike & 1) != 0 || stored.holdsPacked(ordinal + step, strings, key)
+              ((equal & 1) != 0 && stored.compared(i - next, ordinal + step, key))
+                      || stored.holdsPacked(ordinal + step, strings, key)
                   ? code + step
                   : codeIfSame(stored, ordinal + step, code + step, strings.alone(key, one)));
         }

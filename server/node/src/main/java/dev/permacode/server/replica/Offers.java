@@ -8,9 +8,11 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.NodeRequest.Piece;
 import dev.permacode.core.protocol.Work;
 import dev.permacode.core.strings.PackedBlock;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,6 +82,12 @@ final class Offers {
   private final Set<Long> runsTurnedAway = new HashSet<>();
   private final Set<Long> runs = new HashSet<>();
   private final List<Target> searching = new ArrayList<>();
+
+  /**
+   * Searches whose buffers have grown, for the next turns. Soft, as no budget counts them (R12).
+   */
+  private final Deque<SoftReference<Consumer<List<Waiting>>>> idleSearches = new ArrayDeque<>();
+
   private int turns;
   private boolean gathering;
   private long arrivals;
@@ -87,7 +95,7 @@ final class Offers {
   /** So many of the oldest queues have had their gathering. */
   private int gathered;
 
-  /** Each thread makes a search of its own, which must answer every piece that it is given. */
+  /** Each thread has a search to itself, which must answer every piece that it is given. */
   Offers(
       Scheduler scheduler,
       WorkQueue threads,
@@ -198,10 +206,15 @@ final class Offers {
   private boolean takeTurn() {
     try {
       List<Waiting> group = nextGroup();
-      Consumer<List<Waiting>> search = group.isEmpty() ? _ -> {} : newSearch.get();
-      for (long done = 0; !group.isEmpty(); ) {
+      Consumer<List<Waiting>> search =
+          group.isEmpty() ? _ -> {} : takeIdleSearch().orElseGet(newSearch);
+      long done = 0;
+      while (!group.isEmpty()) {
         done += search(group, search);
         group = done < STRINGS_PER_TURN ? nextGroup() : List.of();
+      }
+      if (done >= STRINGS_WORTH_A_SEARCH) {
+        keepIdle(search);
       }
     } finally {
       synchronized (this) {
@@ -210,6 +223,14 @@ final class Offers {
       startTurns();
     }
     return true;
+  }
+
+  private synchronized Optional<Consumer<List<Waiting>>> takeIdleSearch() {
+    return Optional.ofNullable(idleSearches.poll()).map(SoftReference::get);
+  }
+
+  private synchronized void keepIdle(Consumer<List<Waiting>> search) {
+    idleSearches.push(new SoftReference<>(search));
   }
 
   private long search(List<Waiting> group, Consumer<List<Waiting>> search) {

@@ -20,7 +20,7 @@ final class PageFilter {
   Pairs pass(RunPage page, long[] keys, int from, int to) {
     stamps = stamps.length == 0 ? new byte[SLOTS] : stamps;
     stamp++;
-    
+
     mark(page, stamps, stamp);
     passed.clear();
     passed.cutTo(test(keys, from, to, passed.extend(to - from)));
@@ -43,7 +43,7 @@ final class PageFilter {
   private int test(long[] keys, int from, int to, long[] into) {
     byte[] slots = stamps;
     byte current = stamp;
- 
+
     int count = 0;
     for (int i = from; i < to; i++) {
       long key = keys[i];

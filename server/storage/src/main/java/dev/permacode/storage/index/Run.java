@@ -98,10 +98,10 @@ public final class Run {
   }
 
   boolean isTagged() {
- return TaggedPage.isFor(header.target(), header.count());
- }
+    return TaggedPage.isFor(header.target(), header.count());
+  }
 
- boolean isInPlace() {
+  boolean isInPlace() {
     return header.target() == StoredRun.Target.SAME_PLACE;
   }
 

@@ -16,7 +16,8 @@ import dev.permacode.core.Digests;
  * checksum  the page's last 4 bytes
  * </pre>
  *
- * A page's highest fingerprint is the next one's lowest, so a page proves a miss by itself. Most runs that name ranks have {@link TaggedPage}s.
+ * A page's highest fingerprint is the next one's lowest, so a page proves a miss by itself. Most
+ * runs that name ranks have {@link TaggedPage}s.
  */
 final class RunPage {
 
@@ -46,7 +47,7 @@ final class RunPage {
   int lowBits;
   private int valueBits;
   private boolean inPlace;
- boolean tagged;
+  boolean tagged;
 
   void read(Run run, int number) {
     run.read((long) number * BYTES, bytes, 0, BYTES);
@@ -69,7 +70,7 @@ final class RunPage {
     count = (int) (counts >>> 32) & 0xFFFF;
     buckets = (int) (counts >>> 48);
     tagged = run.isTagged();
- lowsAt = lowsAt(tagged, buckets, count);
+    lowsAt = lowsAt(tagged, buckets, count);
     lowBits = run.header.lowBits();
     valuesAt = lowsAt + count * storedLowBits(tagged, lowBits);
     valueBits = run.header.valueBits();
@@ -83,7 +84,9 @@ final class RunPage {
   }
 
   static int lowsAt(boolean tagged, int buckets, int count) {
-    return tagged ? Byte.SIZE * (TaggedPage.tagsAt(buckets) + count) : BUCKETS_AT + buckets + count + CLOSING_BITS;
+    return tagged
+        ? Byte.SIZE * (TaggedPage.tagsAt(buckets) + count)
+        : BUCKETS_AT + buckets + count + CLOSING_BITS;
   }
 
   static int storedLowBits(boolean tagged, int lowBits) {
@@ -105,7 +108,8 @@ final class RunPage {
    * right.
    */
   boolean decode(long[] entries) {
-    boolean counted = tagged ? TaggedPage.decodeBuckets(this, entries) : decodeBuckets(entries) == count;
+    boolean counted =
+        tagged ? TaggedPage.decodeBuckets(this, entries) : decodeBuckets(entries) == count;
     long lastBucket = count == 0 ? 0 : entries[count - 1] - (lowest >>> lowBits) + 1;
     if (tagged) {
       appendTags(entries);

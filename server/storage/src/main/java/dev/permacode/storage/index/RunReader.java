@@ -22,8 +22,8 @@ public final class RunReader {
   private final Run.Copy copy;
   private final HeldPages held;
   private final RunPage page = new RunPage();
-  
-private final PageFilter filter = new PageFilter();
+
+  private final PageFilter filter = new PageFilter();
 
   /** The lowest bit of each of the lows that one word can test at once. */
   private long laneEnds;
@@ -114,8 +114,9 @@ private final PageFilter filter = new PageFilter();
   private int probePage(long[] keys, int from, int to, Pairs matches) {
     int end = endThrough(page.highest, keys, from + 1, to);
     if (page.tagged) {
-TaggedPage.match(page, keys, from, end, matches);
-} else if ((end - from - 1) * DENSE_ENTRIES > page.count && lowBits >= PageFilter.LEAST_LOW_BITS) {
+      TaggedPage.match(page, keys, from, end, matches);
+    } else if ((end - from - 1) * DENSE_ENTRIES > page.count
+        && lowBits >= PageFilter.LEAST_LOW_BITS) {
       Pairs passed = filter.pass(page, keys, from, end);
       match(passed.array(), 0, passed.count(), matches);
     } else {

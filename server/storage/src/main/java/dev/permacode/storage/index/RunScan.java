@@ -37,7 +37,7 @@ public final class RunScan {
 
   public static void check(Run run) {
     RunScan scan = new RunScan(run);
-    while (scan.turnPage()) {
+    while (scan.turnPage() && scan.sound) {
       scan.take(scan.page.count);
     }
     scan.requireSound();

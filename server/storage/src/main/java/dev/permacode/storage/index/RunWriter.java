@@ -16,7 +16,7 @@ final class RunWriter {
   private final RunOutput output;
   private final Target target;
   private final boolean tagged;
- private final int lowBits;
+  private final int lowBits;
   private final int valueBits;
   private final long salt;
   private final IntStream.Builder pageStarts = IntStream.builder();
@@ -33,11 +33,19 @@ final class RunWriter {
     this.output = output;
     this.target = target;
     this.tagged = TaggedPage.isFor(target, count);
- this.lowBits = tagged ? TaggedPage.lowBitsFor(count) : Long.numberOfTrailingZeros(Long.highestOneBit(WIDEST_BUCKETS / count));
+    this.lowBits =
+        tagged
+            ? TaggedPage.lowBitsFor(count)
+            : Long.numberOfTrailingZeros(Long.highestOneBit(WIDEST_BUCKETS / count));
     this.valueBits =
         target == Target.SAME_PLACE ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(values - 1);
     this.salt = output.newSalt();
-    this.waiting = new long[1 + (tagged ? TaggedPage.MOST_ENTRIES : RunPage.ROOM_BITS / (1 + lowBits + valueBits))];
+    this.waiting =
+        new long
+            [1
+                + (tagged
+                    ? TaggedPage.MOST_ENTRIES
+                    : RunPage.ROOM_BITS / (1 + lowBits + valueBits))];
   }
 
   /** Takes entries, in any order, that all come after the earlier ones. */
@@ -68,7 +76,8 @@ final class RunWriter {
   }
 
   private boolean fits(long buckets, int count) {
-    return buckets < RunPage.ROOM_BITS && valuesAt((int) buckets, count) + count * valueBits <= Byte.SIZE * RunPage.CHECKSUM_AT;
+    return buckets < RunPage.ROOM_BITS
+        && valuesAt((int) buckets, count) + count * valueBits <= Byte.SIZE * RunPage.CHECKSUM_AT;
   }
 
   private int valuesAt(int buckets, int count) {
@@ -86,22 +95,26 @@ final class RunWriter {
   private void writePage(long highest) {
     int count = waitingCount;
     int buckets = count == 0 ? 0 : (int) bucketOf(waiting[count - 1]) + 1;
-    
+
     Arrays.fill(words, 0);
     RunPage.putHeader(words, lowest, highest, written, count, buckets);
     if (!tagged) {
-putBuckets(count);
-}
+      putBuckets(count);
+    }
     waiting[count] = 0;
-    putFields(RunPage.lowsAt(tagged, buckets, count), Pairs.SECOND_BITS, RunPage.storedLowBits(tagged, lowBits), count);
-putFields(valuesAt(buckets, count), 0, valueBits, valueBits == 0 ? 0 : count);
+    putFields(
+        RunPage.lowsAt(tagged, buckets, count),
+        Pairs.SECOND_BITS,
+        RunPage.storedLowBits(tagged, lowBits),
+        count);
+    putFields(valuesAt(buckets, count), 0, valueBits, valueBits == 0 ? 0 : count);
     for (int word = 0; word < words.length - 1; word++) {
       Bytes.setLong(page, word * Long.BYTES, words[word]);
     }
     if (tagged) {
-TaggedPage.putBuckets(waiting, count, lowBits, lowest >>> lowBits, buckets, page);
-}
-RunPage.seal(page, RunPage.CHECKSUM_AT, salt, pages++);
+      TaggedPage.putBuckets(waiting, count, lowBits, lowest >>> lowBits, buckets, page);
+    }
+    RunPage.seal(page, RunPage.CHECKSUM_AT, salt, pages++);
     output.write(page, page.length);
     pageStarts.add((int) lowest);
     lowest = highest;

@@ -13,13 +13,14 @@ import java.util.Arrays;
  * tags      each entry's tag
  * lows      the rest of each one's low bits
  * </pre>
- 
  */
 final class TaggedPage {
   static final int MOST_ENTRIES = 0xFF;
 
-  /** A load has so many keys for each entry of a smaller run that a {@link PageFilter} is quicker. */
-static final int LEAST_RUN = 1 << 18;
+  /**
+   * A load has so many keys for each entry of a smaller run that a {@link PageFilter} is quicker.
+   */
+  static final int LEAST_RUN = 1 << 18;
 
   /** The pages of larger ones would have more than the most entries. */
   private static final int LARGEST_RUN = 1 << 22;
@@ -46,7 +47,9 @@ static final int LEAST_RUN = 1 << 18;
       end--;
     }
     for (int first = from; first < end; first += Long.SIZE) {
-      for (long suspects = sift(page, keys, first, Math.min(end, first + Long.SIZE)); suspects != 0; suspects &= suspects - 1) {
+      for (long suspects = sift(page, keys, first, Math.min(end, first + Long.SIZE));
+          suspects != 0;
+          suspects &= suspects - 1) {
         collect(page, keys[first + Long.numberOfTrailingZeros(suspects)], matches);
       }
     }
@@ -62,7 +65,10 @@ static final int LEAST_RUN = 1 << 18;
     for (int i = to - 1; i >= from; i--) {
       int high = (int) (keys[i] >>> shift) - start;
       int bounds = (int) Bytes.getLong(bytes, high >>> Byte.SIZE);
-      suspects = 2 * suspects + ((firstWithTag(bytes, tagsAt, bounds & 0xFF, high) - (bounds >>> Byte.SIZE & 0xFF)) >>> 31);
+      suspects =
+          2 * suspects
+              + ((firstWithTag(bytes, tagsAt, bounds & 0xFF, high) - (bounds >>> Byte.SIZE & 0xFF))
+                  >>> 31);
     }
     return suspects;
   }
@@ -80,9 +86,11 @@ static final int LEAST_RUN = 1 << 18;
     int tagsAt = tagsAt(page.buckets);
     int restBits = page.lowBits - Byte.SIZE;
     int tag = (int) (fingerprint >>> restBits) & 0xFF;
-    int entry = firstWithTag(page.bytes, tagsAt, page.bytes[RunPage.HEADER_BYTES + bucket] & 0xFF, tag);
+    int entry =
+        firstWithTag(page.bytes, tagsAt, page.bytes[RunPage.HEADER_BYTES + bucket] & 0xFF, tag);
     do {
-      long rest = (page.bitsAt(page.lowsAt + entry * restBits) ^ fingerprint) & ((1L << restBits) - 1);
+      long rest =
+          (page.bitsAt(page.lowsAt + entry * restBits) ^ fingerprint) & ((1L << restBits) - 1);
       if ((rest | ((page.bytes[tagsAt + entry] & 0xFF) ^ tag)) == 0) {
         matches.add(Pairs.of(page.valueOf(entry), Pairs.second(key)));
       }
@@ -117,7 +125,8 @@ static final int LEAST_RUN = 1 << 18;
   }
 
   /** Writes the buckets of sorted entries, the first of which is {@code firstBucket}. */
-  static void putBuckets(long[] entries, int count, int lowBits, long firstBucket, int buckets, byte[] page) {
+  static void putBuckets(
+      long[] entries, int count, int lowBits, long firstBucket, int buckets, byte[] page) {
     int shift = Pairs.SECOND_BITS + lowBits - Byte.SIZE;
     int ends = RunPage.HEADER_BYTES + 1 - (int) firstBucket;
     int tagsAt = tagsAt(buckets);

@@ -146,24 +146,32 @@ final class OnWorkersTest extends Workbench {
 
   @Test
   void workersBackUpAndRestoreThoughOneDies() throws Exception {
-    List<Running> both = workers.start(2, "--root", "lake");
+    Files.createDirectory(folder.resolve("safe"));
+    List<Running> both = workers.start(2, "--root", "lake", "--backup-root", "safe");
     writeHour(2, 20_000);
     run("load", "lake/in").succeeded();
 
-    run("backup", "--to", "elsewhere", "--on-workers").failed(1, "under a --root");
-    run("backup", "--to", "lake/b", "--on-workers").succeeded();
+    run("backup", "--to", "lake/b", "--on-workers").failed(1, "under a --backup-root");
+    run("backup", "--to", "safe/b", "--on-workers").succeeded();
     // The command alone would have put so few strings in one file.
-    assertThat(filesIn("lake/b").stream().filter(it -> it.endsWith(".strings"))).hasSize(4);
-    String part = "lake/b/" + filesIn("lake/b").getFirst();
-    run("load", part, "--format", "txt", "--on-workers").failed(1, "in a backup");
+    assertThat(filesIn("safe/b").stream().filter(it -> it.endsWith(".strings"))).hasSize(4);
+    String part = "safe/b/" + filesIn("safe/b").getFirst();
+    run("load", part, "--format", "txt", "--on-workers").failed(1, "under a --root");
+    cli.run("worker", "--root", "safe").failed(2, "which is a backup");
+    cli.run("worker", "--root", "lake", "--backup-root", "lake/in").failed(2, "overlaps");
+    cli.run("worker", "--root", "lake/in", "--backup-root", "lake").failed(2, "overlaps");
+
+    run("backup", "--to", "lake/later").succeeded();
+    String stray = "lake/later/" + filesIn("lake/later").getFirst();
+    run("load", stray, "--format", "txt", "--on-workers").failed(1, "in a backup");
 
     run("drop", "--confirm", dictionary).succeeded();
     both.getFirst().close();
     byte[] sound = Files.readAllBytes(folder.resolve(part));
     write(part, "short");
-    run("restore", "--from", "lake/b", "--on-workers").failed(1, "The worker at", "is damaged");
+    run("restore", "--from", "safe/b", "--on-workers").failed(1, "The worker at", "is damaged");
     Files.write(folder.resolve(part), sound);
-    run("restore", "--from", "lake/b", "--on-workers").succeeded();
+    run("restore", "--from", "safe/b", "--on-workers").succeeded();
     run("encode", "lake/in", "--out", "lake/out").succeeded();
     assertCoded("lake/out");
   }

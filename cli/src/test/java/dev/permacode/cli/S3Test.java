@@ -89,12 +89,12 @@ final class S3Test extends Workbench {
     upload("ours/in/b.txt", write("b.txt", values.subList(2_000, 4_000)));
     upload("ours-not/c.txt", "a.txt");
     try (TestWorkers workers = new TestWorkers(cli)) {
-      workers.start(2, "--root", lake + "/ours");
+      workers.start(2, "--root", lake + "/ours", "--backup-root", lake + "/safe");
       run("load", lake + "/ours-not", "--on-workers").failed(1, "--root");
       run("load", lake + "/ours/i*", "--on-workers", "--out", lake + "/ours/out").succeeded();
-      run("backup", "--to", lake + "/ours/backup", "--on-workers").succeeded();
+      run("backup", "--to", lake + "/safe/backup", "--on-workers").succeeded();
       run("drop", "--confirm", dictionary).succeeded();
-      run("restore", "--from", lake + "/ours/backup", "--on-workers").succeeded();
+      run("restore", "--from", lake + "/safe/backup", "--on-workers").succeeded();
     }
     model.load(values);
     assertThat(minio.curl(bucket + "/ours/out/b.txt").lines().toList())

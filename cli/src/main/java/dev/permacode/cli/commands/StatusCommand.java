@@ -86,7 +86,7 @@ final class StatusCommand extends ClientCommand {
   }
 
   private static String workers(List<ClusterStatus.WorkerStatus> workers) {
-    Table table = new Table("WORKER", "STATE", "ROOTS");
+    Table table = new Table("WORKER", "STATE", "ROOTS", "BACKUP ROOTS");
     List<ClusterStatus.WorkerStatus> listed =
         workers.stream()
             .filter(worker -> !worker.up() || workers.size() <= MOST_NODES_LISTED)
@@ -94,7 +94,10 @@ final class StatusCommand extends ClientCommand {
     listed.forEach(
         worker ->
             table.add(
-                worker.address(), worker.up() ? "up" : "down", String.join(" ", worker.roots())));
+                worker.address(),
+                worker.up() ? "up" : "down",
+                String.join(" ", worker.roots()),
+                String.join(" ", worker.backupRoots())));
     int unlisted = workers.size() - listed.size();
     return table
         + (unlisted == 0 ? "" : "\nand " + unlisted + " workers that are up, which --json lists.");

@@ -7,14 +7,17 @@ import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Folders;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.StateFolder;
+import dev.permacode.core.FileErrors;
 import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.support.IdleHeap;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.worker.Roots;
 import dev.permacode.pipeline.worker.Worker;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
@@ -46,6 +49,12 @@ final class WorkerCommand implements Callable<Integer> {
   List<String> roots = new ArrayList<>();
 
   @Option(
+      names = "--backup-root",
+      paramLabel = "DIR",
+      description = "The same for backup and restore alone, outside every --root. Repeatable.")
+  List<String> backupRoots = new ArrayList<>();
+
+  @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
       description = "With --root. Default: a free port, on the address that leads to the cluster.")
@@ -75,7 +84,9 @@ final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var _ = cluster.addresses();
     UsageException.check(!roots.contains(""), "A --root is empty.");
-    UsageException.check(listen == null || !roots.isEmpty(), "--listen needs a --root.");
+    UsageException.check(!backupRoots.contains(""), "A --backup-root is empty.");
+    boolean servesCluster = !roots.isEmpty() || !backupRoots.isEmpty();
+    UsageException.check(listen == null || servesCluster, "--listen needs a --root.");
     Logger.getLogger("").setLevel(Level.INFO);
 
     if (hasRestarted) {
@@ -83,10 +94,10 @@ final class WorkerCommand implements Callable<Integer> {
     }
     // The launcher's, for this user and this cluster.
     String namePrefix = System.getProperty("permacode.socket");
-    if (roots.isEmpty()) {
-      serveOwnUser(namePrefix);
-    } else {
+    if (servesCluster) {
       serveCluster(namePrefix);
+    } else {
+      serveOwnUser(namePrefix);
     }
     if (restarts) {
       // The collector that suits loads best never shrinks the heap.
@@ -104,12 +115,21 @@ final class WorkerCommand implements Callable<Integer> {
     try (LocalWorker worker = new LocalWorker(namePrefix, heap, Commands::run)) {
       worker.start();
       Logger.getLogger(WorkerCommand.class.getName()).info(WorkerProcess.READY);
+      if (invocation.environment().keySet().stream().anyMatch(name -> name.startsWith("AWS_"))) {
+        warmUpS3(List.of());
+      }
       awaitSignalOrRestart(worker::isIdle);
     }
   }
 
   private void serveCluster(String namePrefix) throws IOException {
-    Roots allowed = new Roots(roots.stream().map(invocation::location).toList(), secrets());
+    List<Location> places = roots.stream().map(invocation::location).toList();
+    Roots allowed =
+        new Roots(places, backupRoots.stream().map(invocation::location).toList(), secrets());
+    List<Location> prefixes = places.stream().filter(it -> !(it instanceof LocalFile)).toList();
+    if (!prefixes.isEmpty()) {
+      warmUpS3(prefixes);
+    }
     Address address = listen == null ? new Address(hostTowardsCluster(), 0) : listen;
     String kind = Job.digestOf(cluster.addresses().getFirst(), address, allowed.names());
     Folders.makePrivate(Folders.parentOf(Path.of(namePrefix)));
@@ -144,6 +164,24 @@ final class WorkerCommand implements Callable<Integer> {
     try (Worker worker = new Worker(settings, heap)) {
       awaitSignalOrRestart(worker::isIdle);
     }
+  }
+
+  /** In the background. A first job would otherwise wait seconds for the SDK, and for its keys. */
+  private static void warmUpS3(List<Location> prefixes) {
+    Runnable work =
+        () -> {
+          Logger log = Logger.getLogger(WorkerCommand.class.getName());
+          try {
+            for (Location prefix : prefixes) {
+              var _ = new OutputFolder(prefix).hasRecords();
+            }
+            Locations.warmUpS3();
+            log.info("The S3 client is warm.");
+          } catch (IOException e) {
+            log.warning("Jobs in S3 may fail: " + FileErrors.reason(e) + ".");
+          }
+        };
+    Thread.ofPlatform().name("s3-warm-up").daemon().start(work);
   }
 
   private void awaitSignalOrRestart(BooleanSupplier isIdle) {

@@ -5,14 +5,20 @@ import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Where a file is written.
  *
  * @param out is left open
- * @param marks say whose codes each new column of codes has, where the format has room for that
+ * @param marks say whose codes each new column of codes has, where the format has room for that.
+ *     Ask as late as possible: in a file that was begun before its load's commit, that waits.
  */
-public record Destination(OutputStream out, SpareCores cores, List<String> marks) {
+public record Destination(OutputStream out, SpareCores cores, Supplier<List<String>> marks) {
+  public Destination(OutputStream out, SpareCores cores, List<String> marks) {
+    this(out, cores, () -> marks);
+  }
+
   /** For a file that is written alone, and has no mark. */
   public Destination(OutputStream out) {
     this(out, new SpareCores(new SystemScheduler(), Runtime.getRuntime().maxMemory()), List.of());
@@ -21,8 +27,9 @@ public record Destination(OutputStream out, SpareCores cores, List<String> marks
   /** The marks, if there are any, by the names of the new columns of codes. */
   public Map<String, String> marksOf(List<String> columns) {
     Map<String, String> byColumn = new LinkedHashMap<>();
-    for (int i = 0; i < marks.size(); i++) {
-      byColumn.put(columns.get(i), marks.get(i));
+    List<String> all = marks.get();
+    for (int i = 0; i < all.size(); i++) {
+      byColumn.put(columns.get(i), all.get(i));
     }
     return byColumn;
   }

@@ -102,7 +102,10 @@ public interface Location {
     return ManyFiles.ask(names, name -> resolve(name).status());
   }
 
-  /** These names, less any that the store can rule out as entries for less than asking for each. */
+  /**
+   * These names, less any that no entry's starts with, if the store can tell that for less than
+   * asking for each.
+   */
   default Set<String> mayHave(Set<String> names) throws IOException {
     return names;
   }

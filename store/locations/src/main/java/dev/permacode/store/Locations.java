@@ -1,6 +1,7 @@
 package dev.permacode.store;
 
 import dev.permacode.core.PermacodeException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
 import java.util.regex.Pattern;
@@ -16,6 +17,9 @@ public final class Locations {
   public interface Buckets {
     /** It asks nothing of the store. */
     Location at(String url);
+
+    /** Gets its code loaded and compiled, against a stand-in. It takes a few seconds. */
+    void warmUp() throws IOException;
   }
 
   private static final class Loaded {
@@ -34,6 +38,11 @@ public final class Locations {
     return text.startsWith(S3)
         ? Loaded.BUCKETS.at(text)
         : LocalFile.from(folder, path(text, "local, or start with " + S3));
+  }
+
+  /** For a resident process. */
+  public static void warmUpS3() throws IOException {
+    Loaded.BUCKETS.warmUp();
   }
 
   /** A name from which {@link #of} makes this location in any process. */

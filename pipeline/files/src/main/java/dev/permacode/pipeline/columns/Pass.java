@@ -1,6 +1,8 @@
 package dev.permacode.pipeline.columns;
 
+import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.Rewrite;
 import dev.permacode.formats.text.SharedRead;
 import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Output;
@@ -75,17 +77,25 @@ public record Pass(List<Encoding> columns, Progress progress) {
         hasInvalid()
             ? output.listInvalid(out -> listInvalid(tables.getFirst().layout(), out))
             : null;
-    output.write(
-        origins.getFirst().mark(),
-        origins.subList(1, origins.size()),
-        (file, to) -> {
-          tables
-              .get(file)
-              .rewrite()
-              .writeCodes(to, (column, section) -> columns.get(column).codesOf(file, section));
-          return first.rowsOf(file);
-        });
+    output.write(origins.getFirst().mark(), origins.subList(1, origins.size()), contentsOf(tables));
     return list;
+  }
+
+  /**
+   * A file may be begun before the columns are read. It asks for no code until it has its marks.
+   */
+  public Output.Contents contentsOf(List<Table> tables) {
+    return (file, to) -> {
+      Rewrite.Cells<Codes> codes =
+          (column, section) -> {
+            var _ = to.marks().get();
+            return columns.get(column).codesOf(file, section);
+          };
+      tables.get(file).rewrite().writeCodes(to, codes);
+      // A file with no rows has not waited yet.
+      var _ = to.marks().get();
+      return columns.getFirst().rowsOf(file);
+    };
   }
 
   public boolean hasInvalid() {

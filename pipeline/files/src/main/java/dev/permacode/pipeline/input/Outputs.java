@@ -130,9 +130,13 @@ final class Outputs {
   private void takeIn(OutputFolder output, Set<Location> files) throws IOException {
     Location folder = output.location();
     boolean touched = isTouched(folder);
-    long head = touched && output.hasRecords() ? output.lastNumber() : 0;
+    boolean mayBeOutput = output.mayHaveBookkeeping();
+    long head = touched && mayBeOutput && output.hasRecords() ? output.lastNumber() : 0;
     if (touched) {
       heads.put(output, head);
+    }
+    if (!mayBeOutput) {
+      return;
     }
     List<Unfinished> runs = new ArrayList<>();
     for (Unfinished run : Unfinished.in(output)) {

@@ -53,6 +53,11 @@ public record OutputFolder(Location location) {
     return location.resolve(RECORDS).resolve(name);
   }
 
+  /** False if one request shows that it has no records of any release, as most folders have. */
+  public boolean mayHaveBookkeeping() throws IOException {
+    return !location.mayHave(Set.of(RECORDS, ManifestName.PREFIX, Claim.PREFIX)).isEmpty();
+  }
+
   public boolean hasRecords() throws IOException {
     return location.resolve(RECORDS).isFolder();
   }

@@ -10,6 +10,7 @@ import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public record Draft(
   public Written write(
       int index,
       Output.Contents contents,
-      List<String> marks,
+      Supplier<List<String>> marks,
       SpareCores cores,
       LongSupplier inputFingerprint)
       throws IOException {

@@ -52,10 +52,11 @@ public final class FolderOutlet implements Outlet, Closeable {
     top = new OutputFolder(folder);
     writer = new LogWriter(scheduler, !given.has(NO_SYNC));
     folder.resolve(OutputFolder.RECORDS).checkWritable();
-    if (!top.hasRecords()) {
+    boolean isThere = folder.isFolder();
+    if (isThere && !top.hasRecords()) {
       Adoption.checkNotNeeded(top);
     }
-    List<Note> found = top.notes();
+    List<Note> found = isThere ? top.notes() : List.of();
     request = given.sumsUp() ? given.at(nextRevision(found)) : given;
     notes =
         new Notes(
@@ -99,7 +100,7 @@ public final class FolderOutlet implements Outlet, Closeable {
     int made = 0;
     try {
       for (Location above = top.location().real();
-          above != null && above.status() == null;
+          above != null && !above.isFolder();
           above = above.parent()) {
         made++;
       }

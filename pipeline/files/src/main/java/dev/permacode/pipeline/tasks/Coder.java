@@ -61,6 +61,9 @@ public interface Coder extends AutoCloseable {
   /** Reads the values for these loads, which go by their dictionaries' names. */
   void read(Map<String, Load> loads) throws IOException, InterruptedException;
 
+  /** May write what needs no codes, while the values are read and committed. */
+  default void beginWriting(Output out) {}
+
   /** What that dictionary's load must be committed with. */
   Crew crewOf(String dictionary);
 

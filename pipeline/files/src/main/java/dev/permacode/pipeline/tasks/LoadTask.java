@@ -19,8 +19,10 @@ import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.support.Background;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.Progress;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,30 +118,49 @@ public record LoadTask(
           outlet == null
               ? List.of()
               : loads.takingInput(() -> Table.of(columns, NewColumn.CODE, coding.layout()));
-      try (Output out =
-              outlet == null
-                  ? null
-                  : loads.takingInput(() -> open(outlet, tables, inputs, options.id(), means));
+      // The coder stops writing before the output discards its drafts.
+      try (Opened opened = new Opened();
           Coder coder =
               means.coderOf(coding.workOn(columns, tables, outlet != null && !outlet.isStream()))) {
-        if (out != null) {
-          for (Target target : Target.onePerDictionary(coding.targets())) {
-            var _ = loads.takingInput(() -> checkHistory(out, target));
-          }
-        }
         Map<String, Load> begun = loads.all();
         phases.put("prepare", since(startNanos));
         var _ =
             loads.takingInput(
                 () -> {
-                  coder.read(begun);
+                  // Opening the output is mostly waiting for its store.
+                  try (Background reading = new Background(() -> coder.read(begun))) {
+                    if (outlet != null) {
+                      opened.output = open(outlet, tables, inputs, options.id(), means);
+                      beginWriting(opened.output, coder);
+                    }
+                    reading.await();
+                  }
                   return coder;
                 });
         return terms.isDryRun()
             ? rehearse(loads, coder, means.progress(), phases)
-            : commitAndWrite(loads, coder, means.progress(), out, phases);
+            : commitAndWrite(loads, coder, means.progress(), opened.output, phases);
       }
     }
+  }
+
+  /** The output, once there is one. */
+  private static final class Opened implements Closeable {
+    @Nullable Output output;
+
+    @Override
+    public void close() throws IOException {
+      if (output != null) {
+        output.close();
+      }
+    }
+  }
+
+  private void beginWriting(Output out, Coder coder) throws IOException, InterruptedException {
+    for (Target target : Target.onePerDictionary(coding.targets())) {
+      checkHistory(out, target);
+    }
+    coder.beginWriting(out);
   }
 
   /** A dry run is a load of its own, so that it can't get in the way of the real one. */
@@ -265,10 +286,10 @@ public record LoadTask(
   }
 
   /** The output is a witness too: it may show what a restored cluster no longer knows. */
-  private Output checkHistory(Output out, Target target) throws IOException, InterruptedException {
+  private void checkHistory(Output out, Target target) throws IOException, InterruptedException {
     Map<Mark, String> held = out.heldMarks(target.name());
     if (held.isEmpty()) {
-      return out;
+      return;
     }
     // It is asked after the folders, so that it has every version that they do.
     Snapshot latest = target.dictionary().get().latest();
@@ -289,7 +310,6 @@ public record LoadTask(
                     + " 'permacode resume'.");
           }
         });
-    return out;
   }
 
   private static Duration since(long startNanos) {

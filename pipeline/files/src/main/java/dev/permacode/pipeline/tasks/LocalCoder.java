@@ -6,6 +6,7 @@ import dev.permacode.client.Load;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.env.Spool;
+import dev.permacode.core.protocol.Work;
 import dev.permacode.core.values.Reading;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Decoding;
@@ -34,6 +35,9 @@ public final class LocalCoder implements Coder {
     RowStream open(String dictionary, dev.permacode.client.Origin origin);
   }
 
+  /** With less, a core has no room to read one file and write another at once. */
+  private static final long BYTES_A_CORE_FOR_BOTH = 256 << 20;
+
   private final Work work;
   private final Task.Means means;
   private final List<Encoding> encodings = new ArrayList<>();
@@ -58,6 +62,13 @@ public final class LocalCoder implements Coder {
           new Encoding(files, origin -> streams.open(target.name(), origin), invalidRows));
     }
     pass().read();
+  }
+
+  @Override
+  public void beginWriting(Output out) {
+    if (means.memoryBytes() / Runtime.getRuntime().availableProcessors() >= BYTES_A_CORE_FOR_BOTH) {
+      out.begin(pass().contentsOf(work.tables()));
+    }
   }
 
   public Pass pass() {

@@ -36,7 +36,9 @@ final class Drafts implements Output {
         Parallel.map(
             IntStream.range(0, drafts.size()).boxed().toList(),
             file ->
-                drafts.get(file).write(file, contents, marks, cores, () -> fingerprintOf(file)));
+                drafts
+                    .get(file)
+                    .write(file, contents, () -> marks, cores, () -> fingerprintOf(file)));
   }
 
   WorkerReply.Written reply(List<Coder.RowCounts> counts, WorkerReply.Kept invalidRows) {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public final class Roots {
   private static final String A_BACKUP = "a backup";
 
-  /** The entries that tell a folder which no job may touch, but that of a backup its own. */
+  /** The entries that tell a folder which no job may touch. */
   private static final Map<String, String> SIGNS =
       Map.of(
           "data/identity",
@@ -36,15 +36,33 @@ public final class Roots {
   private static final int FOLDERS_SEARCHED_IN_A_LEVEL = 100;
 
   private final List<Location> roots = new ArrayList<>();
+  private final List<String> backupRoots = new ArrayList<>();
 
-  /** It refuses a root that is seen to hold such a folder, or one of {@code secrets}. */
-  public Roots(List<Location> given, List<Location> secrets) throws IOException {
+  /**
+   * It refuses a root that is seen to hold such a folder, or one of {@code secrets}.
+   *
+   * @param forBackups where backups and restores may go, and nothing else
+   */
+  public Roots(List<Location> given, List<Location> forBackups, List<Location> secrets)
+      throws IOException {
     for (Location root : given) {
       roots.add(root.real());
       if (root instanceof LocalFile) {
         UsageException.check(root.isFolder(), "--root " + root + " is not a folder.");
         searchBelow(root);
       }
+    }
+    for (Location place : forBackups) {
+      String real = place.real().toString();
+      UsageException.check(
+          !(place instanceof LocalFile) || place.isFolder(),
+          "--backup-root " + place + " is not a folder.");
+      UsageException.check(
+          !contain(names(), real) && !Guard.leadsToAny(List.of(real), names()),
+          "--backup-root "
+              + place
+              + " overlaps a --root, which every job can reach. Keep them apart.");
+      backupRoots.add(real);
     }
     for (Location secret : secrets) {
       UsageException.check(
@@ -62,8 +80,7 @@ public final class Roots {
         try {
           String kept = whatIsKeptIn(folder, true);
           UsageException.check(
-              kept.isEmpty() || kept.equals(A_BACKUP),
-              "No --root may hold %s, which is %s.".formatted(folder, kept));
+              kept.isEmpty(), "No --root may hold %s, which is %s.".formatted(folder, kept));
           folder
               .list("")
               .forEach(
@@ -107,6 +124,10 @@ public final class Roots {
     return roots.stream().map(Location::toString).toList();
   }
 
+  List<String> namesForBackups() {
+    return List.copyOf(backupRoots);
+  }
+
   /** For real names. Some stores take {@code ..} in a key as a file system would. */
   static boolean contain(List<String> roots, String path) {
     return !(path + "/").contains("/../")
@@ -148,8 +169,9 @@ public final class Roots {
     Location locateBackup(String text) {
       try {
         Location real = Locations.of(text).real();
-        check(real, true);
-        if (!whatIsKeptIn(real, true).equals(A_BACKUP)) {
+        if (!contain(backupRoots, real.toString())) {
+          throw refusal(real, "it is not under the worker's --backup-root");
+        } else if (!whatIsKeptIn(real, true).equals(A_BACKUP)) {
           throw refusal(real, "the worker sees no backup there");
         }
         return real;

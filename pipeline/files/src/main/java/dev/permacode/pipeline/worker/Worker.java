@@ -104,7 +104,10 @@ public final class Worker implements AutoCloseable {
           catalog
               .call(
                   new CatalogRequest.Announce(
-                      settings.id, server.address(), settings.roots.names()),
+                      settings.id,
+                      server.address(),
+                      settings.roots.names(),
+                      settings.roots.namesForBackups()),
                   ABANDONED_AFTER)
               .nextMillis();
     } catch (PermacodeException e) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +33,18 @@ public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext
   }
 
   public WorkersCarrier carrying(Location backup) throws IOException, InterruptedException {
-    return new WorkersCarrier(teamFor(List.of(backup)), backup);
+    return new WorkersCarrier(
+        teamFor(List.of(backup), WorkerStatus::backupRoots, "--backup-root"), backup);
   }
 
   /** Those workers take part whose roots hold all of these. */
   Team teamFor(List<Location> places) throws IOException, InterruptedException {
+    return teamFor(places, WorkerStatus::roots, "--root, along with the job's other paths");
+  }
+
+  private Team teamFor(
+      List<Location> places, Function<WorkerStatus, List<String>> rootsOf, String option)
+      throws IOException, InterruptedException {
     List<WorkerStatus> able = new ArrayList<>(listed.get());
     if (able.isEmpty()) {
       throw PermacodeException.invalid(
@@ -44,11 +52,11 @@ public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext
     }
     for (Location place : places) {
       String real = place.real().toString();
-      able.removeIf(worker -> !Roots.contain(worker.roots(), real));
+      able.removeIf(worker -> !Roots.contain(rootsOf.apply(worker), real));
       if (able.isEmpty()) {
         throw PermacodeException.invalid(
-            "No worker has %s under a --root, along with the job's other paths. 'permacode status' lists the roots."
-                .formatted(place));
+            "No worker has %s under a %s. 'permacode status' lists the roots."
+                .formatted(place, option));
       }
     }
     // Or small jobs would all go to the same few.

@@ -42,7 +42,7 @@ final class DispatchTest {
         ports
             .listen(new Address("127.0.0.1", 0), _ -> CompletableFuture.completedFuture(joined))
             .address();
-    return new WorkerStatus("", address.toString(), true, List.of());
+    return new WorkerStatus("", address.toString(), true, List.of(), List.of());
   }
 
   @BeforeEach

@@ -57,7 +57,7 @@ public final class ParquetFormat implements Format {
   @Override
   public void copyMarked(Source source, String column, Destination to) throws IOException {
     Footer footer = Footer.read(source);
-    FooterMarks.write(footer.metadata(), column, to.marks().getFirst());
+    FooterMarks.write(footer.metadata(), column, to.marks().get().getFirst());
     try (RangeReader file = new RangeReader(source)) {
       file.select(0, footer.start());
       file.copyRemaining(to.out());

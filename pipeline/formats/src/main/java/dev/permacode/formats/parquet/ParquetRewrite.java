@@ -3,6 +3,7 @@ package dev.permacode.formats.parquet;
 import dev.permacode.core.env.InOrder;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Cells;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input.Layout;
@@ -15,10 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.jspecify.annotations.Nullable;
 
 /** A Parquet file with new columns. The kept ones are copied without being decoded. */
 final class ParquetRewrite implements Rewrite {
@@ -72,16 +73,16 @@ final class ParquetRewrite implements Rewrite {
   public void writeCodes(Destination to, Cells<Codes> codes) throws IOException {
     write(
         to,
-        to.marksOf(newNames()),
+        () -> to.marksOf(newNames()),
         (column, section) -> new CodeEncoder(codes.of(column, section)));
   }
 
   @Override
   public void writeValues(Destination to, Cells<Strings> values) throws IOException {
-    write(to, Map.of(), (column, section) -> new ValueEncoder(values.of(column, section)));
+    write(to, Map::of, (column, section) -> new ValueEncoder(values.of(column, section)));
   }
 
-  private void write(Destination to, Map<String, String> marks, Encoders encoders)
+  private void write(Destination to, Supplier<Map<String, String>> marks, Encoders encoders)
       throws IOException {
     Kept kept = keptTable.take();
     boolean copies = layout != Layout.NEW_COLUMN_ONLY;
@@ -107,16 +108,21 @@ final class ParquetRewrite implements Rewrite {
         InOrder<SectionPages> inOrder =
             cores.inOrder(InOrder.each(ahead, pages -> pages.workAhead(cores::areIdle)))) {
       for (List<RowGroup> groups : sections) {
-        List<SectionPages> pages =
-            ahead.isEmpty()
-                ? allPages
-                : added.stream().map(_ -> Objects.requireNonNull(inOrder.next())).toList();
+        List<SectionPages> pages = ahead.isEmpty() ? allPages : new ArrayList<>();
         for (RowGroup group : groups) {
-          writeRowGroup(table, added, group, copies ? file : null, pages);
+          for (ColumnChunk chunk : copies ? group.columns : List.<ColumnChunk>of()) {
+            table.copy(chunk.meta_data, file);
+          }
+          // Not before the copy, which needn't wait for the codes.
+          while (pages.size() < added.size()) {
+            pages.add(Objects.requireNonNull(inOrder.next()));
+          }
+          writeChunks(added, group.num_rows, pages);
+          table.endRowGroup(group.num_rows, copies ? group.sorting_columns : null);
         }
       }
       source.checkUnchanged();
-      table.finish(marks);
+      table.finish(marks.get());
     } catch (BadData e) {
       throw source.invalid(e.problem());
     } finally {
@@ -124,26 +130,14 @@ final class ParquetRewrite implements Rewrite {
     }
   }
 
-  /** Copies the group's own columns from {@code file}, unless that is null. */
-  private static void writeRowGroup(
-      TableWriter table,
-      List<TableWriter.Column> added,
-      RowGroup group,
-      @Nullable RangeReader file,
-      List<SectionPages> pages)
-      throws IOException {
-    if (file != null) {
-      for (ColumnChunk chunk : group.columns) {
-        table.copy(chunk.meta_data, file);
-      }
-    }
+  private static void writeChunks(
+      List<TableWriter.Column> added, long rows, List<SectionPages> pages) throws IOException {
     for (int i = 0; i < added.size(); i++) {
       TableWriter.Column column = added.get(i);
-      while (column.rowsInChunk() < group.num_rows) {
+      while (column.rowsInChunk() < rows) {
         column.write(pages.get(i).next());
       }
       column.endChunk();
     }
-    table.endRowGroup(group.num_rows, file == null ? null : group.sorting_columns);
   }
 }

@@ -172,7 +172,11 @@ public record ClusterStatus(
 
   /** A worker stays on the list, up or down, until it is drained. */
   public record WorkerStatus(
-      @Tag(1) String id, @Tag(2) String address, @Tag(3) boolean up, @Tag(4) List<String> roots) {}
+      @Tag(1) String id,
+      @Tag(2) String address,
+      @Tag(3) boolean up,
+      @Tag(4) List<String> roots,
+      @Tag(5) List<String> backupRoots) {}
 
   /** Where a load is, as its coordinator sees it. Writers fetch their codes after the last. */
   public enum Phase {

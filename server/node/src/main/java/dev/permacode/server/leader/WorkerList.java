@@ -36,7 +36,11 @@ public final class WorkerList {
 
   public Reply.Listed hear(CatalogRequest.Announce request) {
     StoredWorker worker =
-        new StoredWorker(request.id(), StoredAddress.of(request.address()), request.roots());
+        new StoredWorker(
+            request.id(),
+            StoredAddress.of(request.address()),
+            request.roots(),
+            request.backupRoots());
     List<StoredWorker> listed = office.catalog.workers();
     if (!listed.contains(worker)) {
       if (listed.size() >= MOST_WORKERS && listed.stream().noneMatch(worker::replaces)) {
@@ -77,7 +81,8 @@ public final class WorkerList {
                     worker.id(),
                     worker.address().toAddress().toString(),
                     silenceOf(worker).compareTo(downAfter) < 0,
-                    worker.roots()))
+                    worker.roots(),
+                    worker.backupRoots()))
         .toList();
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -122,7 +123,7 @@ final class Bucket {
   /** Up to so many of an object's first bytes, or null if there is none. */
   @Nullable Slice getFirst(String key, int length) throws IOException {
     try {
-      return get(key, 0, length, null);
+      return get(key, 0, length, null, byte[]::new);
     } catch (IOException e) {
       if (e.getCause() instanceof S3Exception refusal && refusal.statusCode() == NO_SUCH_RANGE) {
         return new Slice(new byte[0], file(0, ""));
@@ -131,9 +132,10 @@ final class Bucket {
     }
   }
 
-  /** Bytes of the very object that was seen. */
-  byte[] get(S3Location file, Status seen, long start, int length) throws IOException {
-    Slice slice = get(file.key, start, length, '"' + seen.version() + '"');
+  /** Bytes of the very object that was seen, at the start of an array that {@code room} gives. */
+  byte[] get(S3Location file, Status seen, long start, int length, IntFunction<byte[]> room)
+      throws IOException {
+    Slice slice = get(file.key, start, length, '"' + seen.version() + '"', room);
     // A store may ignore If-Match.
     if (slice == null || !slice.object.equals(seen)) {
       throw new FileReplacedException(file);
@@ -141,7 +143,8 @@ final class Bucket {
     return slice.bytes;
   }
 
-  private @Nullable Slice get(String key, long start, int length, @Nullable String etag)
+  private @Nullable Slice get(
+      String key, long start, int length, @Nullable String etag, IntFunction<byte[]> room)
       throws IOException {
     GetObjectRequest request =
         GetObjectRequest.builder()
@@ -156,11 +159,12 @@ final class Bucket {
             isAbsent(e)
                 || e.statusCode() == PRECONDITION_FAILED
                 || (etag != null && e.statusCode() == NO_SUCH_RANGE),
-        s3 -> s3.getObject(request, (answer, body) -> receive(answer, body, start, length)));
+        s3 -> s3.getObject(request, (answer, body) -> receive(answer, body, start, length, room)));
   }
 
   /** A connection that closes early looks like an end, so the bytes are counted. */
-  private static Slice receive(GetObjectResponse answer, InputStream body, long start, int asked) {
+  private static Slice receive(
+      GetObjectResponse answer, InputStream body, long start, int asked, IntFunction<byte[]> room) {
     // A store may send all of a small object, and no range.
     String range =
         Objects.requireNonNullElse(answer.contentRange(), "bytes 0-0/" + answer.contentLength());
@@ -168,9 +172,10 @@ final class Bucket {
       throw WholeAnswers.cutShort();
     }
     long size = Long.parseLong(range.substring(range.indexOf('/') + 1));
-    byte[] bytes = new byte[Math.clamp(size - start, 0, asked)];
+    int length = Math.clamp(size - start, 0, asked);
+    byte[] bytes = room.apply(length);
     try {
-      if (body.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+      if (body.readNBytes(bytes, 0, length) < length) {
         throw WholeAnswers.cutShort();
       }
     } catch (IOException e) {

@@ -13,8 +13,8 @@ final class ObjectReader extends ReadOnlyChannel {
   /** So much of each end is kept, since headers and footers are read several times. */
   static final int EDGE_BYTES = 256 << 10;
 
-  private static final int PIECE_BYTES = 2 << 20;
-  private static final int PIECES_AHEAD = 6;
+  private static final int PIECE_BYTES = PiecePool.PIECE_BYTES;
+  private static final int PIECES_AHEAD = 4;
 
   private record Piece(long start, long end, Transfer<byte[]> bytes) {}
 
@@ -23,6 +23,7 @@ final class ObjectReader extends ReadOnlyChannel {
   private final Deque<Piece> ahead = new ArrayDeque<>();
   private byte[] held = new byte[0];
   private long heldStart;
+  private long heldEnd;
   private long expectedStart;
   private long expectedEnd;
   private boolean open = true;
@@ -37,6 +38,7 @@ final class ObjectReader extends ReadOnlyChannel {
   ObjectReader(S3Location file, Bucket.Slice first) {
     this(file, first.object());
     held = first.bytes();
+    heldEnd = held.length;
   }
 
   @Override
@@ -52,17 +54,18 @@ final class ObjectReader extends ReadOnlyChannel {
       throw new ClosedChannelException();
     } else if (at >= size()) {
       return -1;
-    } else if (at < heldStart || at >= heldStart + held.length) {
+    } else if (at < heldStart || at >= heldEnd) {
       hold(at, into.remaining());
     }
     int offset = (int) (at - heldStart);
-    int length = Math.min(into.remaining(), held.length - offset);
+    int length = (int) Math.min(into.remaining(), heldEnd - at);
     into.put(held, offset, length);
     position(at + length);
     return length;
   }
 
   private void hold(long at, int wanted) throws IOException {
+    letGo();
     while (!ahead.isEmpty() && (at < ahead.peek().start || at >= ahead.peek().end)) {
       ahead.remove().bytes.close();
     }
@@ -72,6 +75,7 @@ final class ObjectReader extends ReadOnlyChannel {
       long end = start + (size() <= 2 * EDGE_BYTES ? size() : EDGE_BYTES);
       held = Edges.get(file, seen, start, () -> Transfer.start(() -> fetch(start, end)).await());
       heldStart = start;
+      heldEnd = end;
       return;
     }
     boolean expected = at >= expectedStart && at < expectedEnd;
@@ -86,6 +90,13 @@ final class ObjectReader extends ReadOnlyChannel {
     Piece next = ahead.remove();
     held = next.bytes.await();
     heldStart = next.start;
+    heldEnd = next.end;
+  }
+
+  private void letGo() {
+    PiecePool.giveBack(held);
+    held = new byte[0];
+    heldEnd = heldStart;
   }
 
   private void fetchAhead() {
@@ -101,7 +112,7 @@ final class ObjectReader extends ReadOnlyChannel {
   }
 
   private byte[] fetch(long start, long end) throws IOException {
-    return file.bucket.get(file, seen, start, (int) (end - start));
+    return file.bucket.get(file, seen, start, (int) (end - start), PiecePool::take);
   }
 
   @Override
@@ -112,7 +123,7 @@ final class ObjectReader extends ReadOnlyChannel {
   @Override
   public synchronized void close() {
     open = false;
-    held = new byte[0];
+    letGo();
     ahead.forEach(piece -> piece.bytes.close());
     ahead.clear();
   }

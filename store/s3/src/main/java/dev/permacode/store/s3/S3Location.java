@@ -100,18 +100,24 @@ final class S3Location implements Location {
     } else if (key.isEmpty()) {
       return Bucket.FOLDER;
     }
+    try (Transfer<Boolean> hasKeysBelow = Transfer.start(() -> bucket.first(inside()) != null)) {
+      return statusGiven(hasKeysBelow);
+    }
+  }
+
+  private @Nullable Status statusGiven(Transfer<Boolean> hasKeysBelow) throws IOException {
     Status file;
     try {
       file = object();
     } catch (AccessDeniedException e) {
       // A policy may allow only what is below it.
-      if (bucket.first(inside()) == null) {
+      if (!hasKeysBelow.await()) {
         throw e;
       }
       return Bucket.FOLDER;
     }
     try {
-      return bucket.first(inside()) == null ? file : alsoFolder(file);
+      return hasKeysBelow.await() ? alsoFolder(file) : file;
     } catch (AccessDeniedException mayNotList) {
       return file;
     }
@@ -137,9 +143,9 @@ final class S3Location implements Location {
       List<Map.Entry<String, Status>> listed = bucket.list(inside(), enough);
       return listed.size() >= enough
           ? names
-          : listed.stream()
-              .map(entry -> nameIn(entry.getKey()))
-              .filter(names::contains)
+          : names.stream()
+              .filter(
+                  name -> listed.stream().anyMatch(it -> it.getKey().startsWith(inside() + name)))
               .collect(Collectors.toSet());
     } catch (AccessDeniedException mayNotList) {
       return names;

@@ -3,6 +3,7 @@ package dev.permacode.store.s3;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -28,6 +29,13 @@ public final class S3Store implements Locations.Buckets {
 
   S3Store(Supplier<S3ClientBuilder> settings) {
     requests = new Requests(settings);
+  }
+
+  @Override
+  public void warmUp() throws IOException {
+    try (TrainingStore store = new TrainingStore()) {
+      WarmUp.runIn(new S3Store(store::settings).at("s3://warm-up/folder"));
+    }
   }
 
   /** The key is taken as it is written: nothing in it is decoded. */

@@ -26,8 +26,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /**
- * Just enough of S3, in memory, for the run that shows the JVM which of the SDK's classes to cache.
- * It has one bucket and one client, and takes only plain keys.
+ * Just enough of S3, in memory, to show the JVM which of the SDK's code to cache or compile. It has
+ * one bucket and one client, and takes only plain keys.
  */
 public final class TrainingStore implements AutoCloseable {
   private static final byte[] NOTHING = {};
@@ -42,7 +42,7 @@ public final class TrainingStore implements AutoCloseable {
     }
   }
 
-  private TrainingStore() throws IOException {
+  TrainingStore() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", this::serve);
     server.start();
@@ -55,7 +55,7 @@ public final class TrainingStore implements AutoCloseable {
     return store;
   }
 
-  private S3ClientBuilder settings() {
+  S3ClientBuilder settings() {
     return S3Client.builder()
         .endpointOverride(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
         .region(Region.US_EAST_1)

@@ -63,7 +63,10 @@ public final class Decoder {
   private Part partFrom(Codes codes, int from) {
     // Any one value fits, so this ends.
     for (int rows = (int) Math.min(rowsPerPart, codes.count() - from); ; rows /= 2) {
-      Codes some = new Codes(Arrays.copyOfRange(codes.array(), from, from + rows));
+      Codes some =
+          rows == codes.count()
+              ? codes
+              : new Codes(Arrays.copyOfRange(codes.array(), from, from + rows));
       Optional<Strings> values = snapshot.decodeWithin(some, partBytes);
       if (values.isPresent()) {
         rowsPerPart =

@@ -155,7 +155,10 @@ public final class BlockReader {
       int fit = (maxBytes - 1) / Math.max(1, header.table.shapes[0].length) + 1;
       return selectUniform(data, offset + header.length, indexes, Math.min(indexes.length, fit));
     }
-    Strings keys = new Strings(indexes.length, Slots.LONGEST_SHORT_KEY * indexes.length);
+    int usualKeyBytes = locate(offsets, offset, indexes[0]).length() / PackedBlock.GROUP + 1;
+    Strings keys =
+        new Strings(
+            indexes.length, Math.min(usualKeyBytes, Slots.LONGEST_SHORT_KEY) * indexes.length);
     long shapesUsed = 0;
     for (int i = 0, at = 0; i < indexes.length && keys.totalBytes() < maxBytes; i++) {
       if (i == 0 || indexes[i] != indexes[i - 1] + 1 || indexes[i] % GROUP == 0) {

@@ -66,8 +66,15 @@ public final class PackedBlock {
     EvenKeys even = evenKeysOf(block);
     if (even != null) {
       even.unpack(0, even.count(), into);
-    } else {
+    } else if (isLabelled(block)) {
       unpack(block, new Strings(0, 0), into);
+    } else {
+      Parts parts = new Parts(block);
+      into.reserve(parts.left(), parts.header.plainBytes);
+      Strings keys = new Strings(0, 0);
+      do {
+        parts.addNext(keys, into);
+      } while (parts.left() > 0);
     }
   }
 
@@ -128,6 +135,11 @@ public final class PackedBlock {
     /** Replaces the strings with the next part's. */
     public void next(Strings keys, Strings strings) {
       strings.clear();
+      addNext(keys, strings);
+    }
+
+    private void addNext(Strings keys, Strings strings) {
+      int before = strings.count();
       if (even != null) {
         even.unpack(done, done + Math.min(STRINGS, left()), strings);
       } else if (header.labels != null && !header.uniform) {
@@ -139,8 +151,8 @@ public final class PackedBlock {
           throw malformed();
         }
       }
-      done += strings.count();
-      plainBytes += strings.totalBytes();
+      done += strings.count() - before;
+      plainBytes += strings.totalBytes() - strings.start(before);
       if (left() == 0) {
         header.requirePlainBytes(plainBytes);
       }

@@ -31,6 +31,14 @@ public final class PackedCodes {
     return packed;
   }
 
+  /** For bytes from a caller. */
+  public static boolean isWellFormed(byte[] packed) {
+    return packed.length >= HEADER
+        && Byte.toUnsignedInt(packed[0]) <= Long.BYTES
+        && count(packed) >= 0
+        && packed.length == HEADER + (long) packed[0] * count(packed) + Long.BYTES;
+  }
+
   /** How many have no code. */
   public static int gaps(byte[] packed) {
     int width = packed[0];

@@ -50,6 +50,11 @@ public final class Cursor<T> implements AutoCloseable {
     return row;
   }
 
+  /** Passes over so many rows, which the current batch must have left. */
+  public void skip(int rows) {
+    row += rows;
+  }
+
   @Override
   public void close() {
     batches.close();

@@ -18,6 +18,7 @@ import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
@@ -154,13 +155,14 @@ class BadRequestTest {
   @Test
   void listsThatDoNotPairUpAreRefused() {
     NodeRequest.Decode real = sample(NodeRequest.Decode.class);
+    byte[] code = PackedCodes.pack(new long[] {1});
     byte[] message =
         addressed(
                 new NodeRequest.Decode(
-                    real.dictionary(), real.at(), new int[] {128}, new long[] {1}))
+                    real.dictionary(), real.at(), new int[] {128}, new int[] {1}, code))
             .encode();
-    // The shard's two bytes become two shards, for one code.
-    message[message.length - Long.BYTES - 4] = 0;
+    // The shard's two bytes become two shards, for one count.
+    message[message.length - code.length - 7] = 0;
     assertRefused(List.of(message), Kind.DAMAGED);
   }
 

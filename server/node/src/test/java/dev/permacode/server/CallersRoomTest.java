@@ -11,9 +11,11 @@ import dev.permacode.core.protocol.Request;
 import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.wire.Codec;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,10 +76,16 @@ class CallersRoomTest implements Caller {
 
   /** The larger is decoded by another thread. */
   @ParameterizedTest
-  @ValueSource(ints = {1000, 200_000})
+  @ValueSource(ints = {1000, 60_000})
   void aDecodeWaitsForRoomAndIsDroppedIfItsCallerGoes(int codes) {
     CompletableFuture<String> outcome =
-        ask(new NodeRequest.Decode(1, new Head(1, 1, 1), new int[codes], new long[codes]));
+        ask(
+            new NodeRequest.Decode(
+                1,
+                new Head(1, 1, 1),
+                new int[1],
+                new int[] {codes},
+                PackedCodes.pack(LongStream.rangeClosed(1, codes).map(i -> i << 40).toArray())));
     assertThat(CompletableFuture.anyOf(reserved, outcome).join())
         .isEqualTo(PackedBlock.TARGET_BYTES);
     gone = true;
@@ -88,7 +96,9 @@ class CallersRoomTest implements Caller {
   @Test
   void aDecodeThatWaitsIsNotTakenForLost() {
     CompletableFuture<String> outcome =
-        ask(new NodeRequest.Decode(1, new Head(1, 1, 1), new int[1], new long[1]));
+        ask(
+            new NodeRequest.Decode(
+                1, new Head(1, 1, 1), new int[1], new int[] {1}, PackedCodes.pack(new long[1])));
     assertThat(send(new NodeRequest.Probe()).join())
         .isInstanceOfSatisfying(
             Reply.Vitals.class, vitals -> assertThat(vitals.oldestNanos()).isPositive());

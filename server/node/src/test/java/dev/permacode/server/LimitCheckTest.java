@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.security.Limits;
+import dev.permacode.core.strings.PackedCodes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,7 @@ class LimitCheckTest {
     NodeRequest.Offer offer = new NodeRequest.Offer(id, 1, 1, AT, List.of());
     return List.of(
         offer,
-        new NodeRequest.Decode(id, AT, new int[0], new long[0]),
+        new NodeRequest.Decode(id, AT, new int[0], new int[0], PackedCodes.pack(new long[0])),
         new NodeRequest.Bundle(List.of(allowed, new NodeRequest.Stop(1, offer))),
         new NodeRequest.Forward<>(new CatalogRequest.Begin(id, "load", 1, List.of(), "d1", "")),
         new CatalogRequest.Describe("d1", 0, id),

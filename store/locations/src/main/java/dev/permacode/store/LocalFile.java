@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -113,21 +114,19 @@ public record LocalFile(Path path, Path spelling) implements Location {
 
   @Override
   public SortedMap<String, Status> list(String prefix) throws IOException {
-    SortedMap<String, Status> entries = new TreeMap<>();
+    List<LocalFile> entries = new ArrayList<>();
     // Taking each path apart would cost more than listing it.
     String start = prefix.isEmpty() ? "" : path.resolve(prefix).toString();
-    try (DirectoryStream<Path> paths = Files.newDirectoryStream(path)) {
-      for (Path each : paths) {
-        LocalFile entry = new LocalFile(each);
-        Status status = each.toString().startsWith(start) ? entry.status() : null;
-        if (status != null) {
-          entries.put(entry.name(), status);
-        }
-      }
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(path, each -> each.toString().startsWith(start))) {
+      paths.forEach(each -> entries.add(new LocalFile(each)));
     } catch (NoSuchFileException absent) {
       // So it has no entries.
     }
-    return entries;
+    SortedMap<String, Status> byName = new TreeMap<>();
+    ManyFiles.ask(entries, LocalFile::status)
+        .forEach((entry, status) -> byName.put(entry.name(), status));
+    return byName;
   }
 
   @Override

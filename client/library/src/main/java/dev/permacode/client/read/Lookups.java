@@ -19,11 +19,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Encodes and decodes batches: each distinct key is asked about once, in one request a node. */
 public final class Lookups {
   private static final int ROW_BITS = 16;
   private static final int MAX_RESERVED_BYTES = 8 << 20;
+
+  private static final int[] IN_ORDER = IntStream.range(0, 1 << ROW_BITS).toArray();
 
   private final ShardMap shardMap;
   private final Router router;
@@ -153,8 +156,10 @@ public final class Lookups {
       last = codes[rising];
     }
     if (rising == to) {
-      int[] ranks = Stretch.places(List.of(new Stretch(0, 0, to - from)));
-      return new Distinct(Arrays.copyOfRange(codes, from, to), to - from, ranks);
+      return new Distinct(
+          to - from == codes.length ? codes : Arrays.copyOfRange(codes, from, to),
+          to - from,
+          IN_ORDER);
     }
     long[] keys = new long[to - from];
     int count = 0;
@@ -198,6 +203,9 @@ public final class Lookups {
       indexOfCode[i] = found.isErased(indexOfCode[i]) ? -1 : indexOfCode[i];
     }
     found.dropLabels();
+    if (ranks == to - from && isInOrder(wanted.rankOfRow, ranks)) {
+      return inRowOrder(found, indexOfCode, allowance);
+    }
     int[] indexOfRow = new int[to - from];
     for (int row = from; row < to; row++) {
       indexOfRow[row - from] =
@@ -259,18 +267,22 @@ public final class Lookups {
     return imported.listedAt(version, positions);
   }
 
+  private static boolean isInOrder(int[] indexes, int count) {
+    return Arrays.equals(indexes, 0, count, IN_ORDER, 0, count);
+  }
+
   /** A negative index gives a null. */
   private static Strings inRowOrder(Strings found, int[] indexOfRow, AnswerLimit allowance) {
-    long bytes = 0;
-    boolean alreadyInOrder = true;
-    for (int row = 0; row < indexOfRow.length; row++) {
-      bytes += indexOfRow[row] < 0 ? 0 : found.length(indexOfRow[row]);
-      alreadyInOrder &= indexOfRow[row] == row;
-    }
-    allowance.spend(bytes);
-    if (alreadyInOrder) {
+    if (isInOrder(indexOfRow, indexOfRow.length)) {
+      allowance.spend(found.totalBytes());
       return found;
     }
+    long bytes = 0;
+    for (int row = 0; row < indexOfRow.length; row++) {
+      bytes += indexOfRow[row] < 0 ? 0 : found.length(indexOfRow[row]);
+    }
+    allowance.spend(bytes);
+
     Strings values = new Strings(indexOfRow.length, (int) Math.min(MAX_RESERVED_BYTES, bytes));
     for (int row = 0, run; row < indexOfRow.length; row += run) {
       int index = indexOfRow[row];
@@ -291,19 +303,22 @@ public final class Lookups {
 
   private Router.Shipment<Stretch> decoding(
       Head version, List<Stretch> stretches, long[] distinct, Strings found, int[] indexOfRank) {
-    int[] ranks = Stretch.places(stretches);
-    long[] codes = new long[ranks.length];
-    Arrays.setAll(codes, i -> distinct[ranks[i]]);
-    int[] shards = Stretch.shards(stretches);
+    int[] shards = new int[stretches.size()];
+    int[] counts = new int[shards.length];
+    Arrays.setAll(shards, i -> stretches.get(i).shard());
+    Arrays.setAll(counts, i -> stretches.get(i).count());
+    byte[] codes = PackedCodes.pack(Stretch.members(stretches, distinct));
     return new Router.Shipment<>(
-        new NodeRequest.Decode(shardMap.spec.id(), version, shards, codes),
+        new NodeRequest.Decode(shardMap.spec.id(), version, shards, counts, codes),
         (blocks, route) -> {
           int first = found.count();
           blocks.forEach(block -> PackedBlock.unpack(block, found));
           int answered = found.count() - first;
-          for (int i = 0; i < answered; i++) {
-            indexOfRank[ranks[i]] = first + i;
+          if (answered > PackedCodes.count(codes)) {
+            throw PermacodeException.damaged("A node answered with too many strings.");
           }
+          // Those that were not answered are numbered again when they are.
+          Stretch.number(stretches, first, indexOfRank);
           return Stretch.without(stretches, answered);
         });
   }

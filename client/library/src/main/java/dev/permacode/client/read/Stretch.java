@@ -20,6 +20,30 @@ record Stretch(int shard, int from, int to) implements Router.Parcel {
     return total;
   }
 
+  /** The stretches' parts of the batch. It may be the batch itself. */
+  static long[] members(List<Stretch> stretches, long[] batch) {
+    if (stretches.get(0).count() == batch.length) {
+      return batch;
+    }
+    long[] members = new long[total(stretches)];
+    int filled = 0;
+    for (Stretch stretch : stretches) {
+      System.arraycopy(batch, stretch.from, members, filled, stretch.count());
+      filled += stretch.count();
+    }
+    return members;
+  }
+
+  /** Counts up through the places of their members. */
+  static void number(List<Stretch> stretches, int first, int[] byPlace) {
+    int next = first;
+    for (Stretch stretch : stretches) {
+      for (int place = stretch.from; place < stretch.to; place++) {
+        byPlace[place] = next++;
+      }
+    }
+  }
+
   /** The places of all of the stretches' members, in order. */
   static int[] places(List<Stretch> stretches) {
     int[] places = new int[total(stretches)];

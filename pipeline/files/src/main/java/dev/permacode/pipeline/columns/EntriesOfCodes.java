@@ -54,7 +54,7 @@ public final class EntriesOfCodes implements Batches<Entries> {
     while (count < CODES_AT_ONCE && codes.hasNext()) {
       some[count++] = codes.nextLong();
     }
-    Codes batch = new Codes(Arrays.copyOf(some, count));
+    Codes batch = new Codes(count == some.length ? some : Arrays.copyOf(some, count));
     return count == 0 ? null : () -> decoder.decode(batch);
   }
 

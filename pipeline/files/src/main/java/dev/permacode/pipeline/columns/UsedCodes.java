@@ -2,22 +2,24 @@ package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.strings.Codes;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /** A set of a version's codes. Once they are counted, each has a rank, from 0 in their order. */
 final class UsedCodes {
+  private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final int STEP_ROWS = 256;
+
   private final Snapshot snapshot;
   private final long firstCode;
 
-  /**
-   * Each word has a bit for each of 32 codes, and above them the count of bits in earlier words.
-   */
-  private final AtomicLongArray words;
+  /** Pairs: a bit for each of 32 codes, and the count of bits in earlier pairs. */
+  private final int[] pairs;
 
   UsedCodes(Snapshot snapshot) {
     this.snapshot = snapshot;
     this.firstCode = snapshot.firstCode();
-    this.words = new AtomicLongArray(Math.toIntExact(bytesFor(snapshot) / Long.BYTES));
+    this.pairs = new int[Math.toIntExact(bytesFor(snapshot) / Integer.BYTES)];
   }
 
   static long bytesFor(Snapshot snapshot) {
@@ -25,41 +27,56 @@ final class UsedCodes {
   }
 
   /**
-   * For many threads at once. A code that is not in use is left for its row to be refused. It reads
-   * first, in a loop whose misses overlap as those of atomic changes would not.
+   * For many threads at once. A code that is not in use is left for its row to be refused. An
+   * atomic change waits for its line of memory, so two loops whose misses overlap come first: one
+   * reads the lines, and one takes them from other cores by storing to the unused counts.
    */
   void add(long[] codes) {
-    int[] before = new int[codes.length];
-    for (int row = 0, last = words.length() - 1; row < codes.length; row++) {
-      before[row] = (int) words.getPlain((int) Math.min(last, (codes[row] - firstCode) >>> 5));
-    }
-    for (int row = 0; row < codes.length; row++) {
-      long bit = 1L << ((codes[row] - firstCode) & 31);
-      if ((before[row] & bit) == 0 && snapshot.holds(codes[row])) {
-        words.accumulateAndGet((int) ((codes[row] - firstCode) >> 5), bit, (a, b) -> a | b);
+    long[] absent = new long[STEP_ROWS];
+    for (int from = 0; from < codes.length; from += STEP_ROWS) {
+      int count = 0;
+      for (int row = from; row < Math.min(codes.length, from + STEP_ROWS); row++) {
+        long index = codes[row] - firstCode;
+        absent[count] = index;
+        count += ~(pairs[pairOf(index)] >>> (int) index) & 1;
+      }
+      for (int i = 0; i < count; i++) {
+        pairs[pairOf(absent[i]) + 1] = 0;
+      }
+      for (int i = 0; i < count; i++) {
+        if (snapshot.holds(absent[i] + firstCode)) {
+          var _ = (int) INTS.getAndBitwiseOr(pairs, pairOf(absent[i]), 1 << (int) absent[i]);
+        }
       }
     }
+  }
+
+  private int pairOf(long index) {
+    return (int) Math.min(pairs.length - 2, (index >>> 5) << 1);
+  }
+
+  private int words() {
+    return pairs.length / 2;
   }
 
   /** Call it once, after the last are added. */
   long count() {
     long count = 0;
-    for (int word = 0; word < words.length(); word++) {
-      long bits = words.getPlain(word);
-      words.setPlain(word, count << Integer.SIZE | bits);
-      count += Long.bitCount(bits);
+    for (int word = 0; word < words(); word++) {
+      pairs[2 * word + 1] = (int) count;
+      count += Integer.bitCount(pairs[2 * word]);
     }
     return count;
   }
 
   Codes withRanks(int firstRank, int count) {
     int word = 0;
-    for (int step = Integer.highestOneBit(words.length()); step > 0; step >>= 1) {
-      word += (word + step < words.length() && firstRankIn(word + step) <= firstRank) ? step : 0;
+    for (int step = Integer.highestOneBit(words()); step > 0; step >>= 1) {
+      word += (word + step < words() && firstRankIn(word + step) <= firstRank) ? step : 0;
     }
     long[] codes = new long[count];
     for (int next = firstRankIn(word) - firstRank; next < count; word++) {
-      for (int bits = (int) words.getPlain(word); bits != 0 && next < count; bits &= bits - 1) {
+      for (int bits = pairs[2 * word]; bits != 0 && next < count; bits &= bits - 1) {
         codes[Math.max(0, next++)] =
             firstCode + (long) word * Integer.SIZE + Integer.numberOfTrailingZeros(bits);
       }
@@ -68,17 +85,21 @@ final class UsedCodes {
   }
 
   private int firstRankIn(int word) {
-    return (int) (words.getPlain(word) >>> Integer.SIZE);
+    return pairs[2 * word + 1];
   }
 
   /** A row with no code gets rank 0. */
   void findRanks(long[] codes, int from, int count, int[] ranks) {
+    // A short loop has more misses under way.
+    for (int i = 0; i < count; i++) {
+      ranks[i] = firstRankIn((int) (Math.max(0, codes[from + i] - firstCode) >> 5));
+    }
     int unknown = 0;
     for (int i = 0; i < count; i++) {
       long index = Math.max(0, codes[from + i] - firstCode);
-      long word = words.getPlain((int) (index >> 5));
-      int upToOwn = (int) word << ~(int) index;
-      ranks[i] = (int) (word >>> Integer.SIZE) + Integer.bitCount(upToOwn << 1);
+      int word = (int) (index >> 5);
+      int upToOwn = pairs[2 * word] << ~(int) index;
+      ranks[i] += Integer.bitCount(upToOwn << 1);
       unknown |= ~upToOwn & (int) (-codes[from + i] >> 63);
     }
     if (unknown < 0) {

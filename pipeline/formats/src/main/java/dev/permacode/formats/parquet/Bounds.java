@@ -3,6 +3,7 @@ package dev.permacode.formats.parquet;
 import dev.permacode.core.Bytes;
 import dev.permacode.formats.ReadOptions;
 import java.util.Arrays;
+import java.util.UUID;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +53,30 @@ sealed interface Bounds {
   }
 
   /** Writers cut long bounds short, so only as much of a value is compared. */
-  record OfBytes(byte[] least, byte[] greatest) implements Bounds {
+  record OfBytes(byte[] least, byte[] greatest, long leastStart, long greatestStart)
+      implements Bounds {
+    OfBytes(byte[] least, byte[] greatest) {
+      this(
+          least,
+          greatest,
+          startOf(Arrays.copyOf(least, Long.BYTES), 0),
+          startOf(Arrays.copyOf(greatest, Long.BYTES), 0));
+    }
+
     @Override
     public boolean hold(Values value) {
+      if (value.length >= Long.BYTES) {
+        long start = startOf(value.bytes, value.start);
+        if (start > leastStart && start < greatestStart) {
+          return true;
+        }
+      }
       return compare(value, least) >= 0 && compare(value, greatest) <= 0;
+    }
+
+    /** Eight bytes, as a number that is ordered as they are. */
+    private static long startOf(byte[] bytes, int at) {
+      return Long.reverseBytes(Bytes.getLong(bytes, at)) ^ Long.MIN_VALUE;
     }
 
     private static int compare(Values value, byte[] bound) {

@@ -9,15 +9,15 @@ import java.util.Arrays;
  * steps are all alike and so take no bits, which halves a page at about the speed of copying it.
  */
 final class CodeFrame {
-  private static final int MAGIC = 0xFD2FB528;
+  static final int MAGIC = 0xFD2FB528;
 
   /** A size of four bytes, and a window of 128 KiB. */
   private static final int DESCRIPTORS = 0x80 | 0x38 << 8;
 
   private static final int BLOCK_CODES = (128 << 10) / Long.BYTES;
-  private static final int BLOCK_HEADER = 3;
-  private static final int RAW = 0;
-  private static final int COMPRESSED = 2;
+  static final int BLOCK_HEADER = 3;
+  static final int RAW = 0;
+  static final int COMPRESSED = 2;
   private static final int RAW_LITERALS = 0b1100;
   private static final int ONE_SYMBOL_EACH = 0b01_01_01_00;
   private static final int SHORTEST_COPY = 3;

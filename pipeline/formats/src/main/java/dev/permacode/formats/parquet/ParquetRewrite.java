@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 
@@ -110,8 +109,8 @@ final class ParquetRewrite implements Rewrite {
       for (List<RowGroup> groups : sections) {
         List<SectionPages> pages = ahead.isEmpty() ? allPages : new ArrayList<>();
         for (RowGroup group : groups) {
-          for (ColumnChunk chunk : copies ? group.columns : List.<ColumnChunk>of()) {
-            table.copy(chunk.meta_data, file);
+          for (int i = 0; copies && i < group.columns.size(); i++) {
+            table.copy(group.columns.get(i).meta_data, file);
           }
           // Not before the copy, which needn't wait for the codes.
           while (pages.size() < added.size()) {

@@ -73,14 +73,13 @@ final class TableWriter {
   /** A column that is written here, in the order of the calls to {@link #addColumn}. */
   final class Column {
     private final SchemaElement element;
-    private final boolean codes;
 
     private long chunkStart = -1;
     private long expandedBytes;
     private Page.Summary summary = Page.Summary.NO_ROWS;
 
     private Column(String name, NewColumn kind) {
-      codes = kind == NewColumn.CODE;
+      boolean codes = kind == NewColumn.CODE;
       element =
           new SchemaElement(name)
               .setType(codes ? Type.INT64 : Type.BYTE_ARRAY)
@@ -128,7 +127,7 @@ final class TableWriter {
               element.type,
               List.of(Encoding.RLE, Encoding.PLAIN),
               List.of(element.name),
-              codes ? CompressionCodec.ZSTD : CompressionCodec.SNAPPY,
+              CompressionCodec.ZSTD,
               summary.rows(),
               expandedBytes,
               position - chunkStart,

@@ -1,30 +1,23 @@
 package dev.permacode.formats.parquet;
 
+import com.github.luben.zstd.Zstd;
 import dev.permacode.core.Bytes;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.wire.ByteWriter;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Utf8;
-import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.xerial.snappy.Snappy;
 
 /**
- * Pages of values, plain and in Snappy. Compressing random ids takes longer than all else and saves
- * little, so unless a sample shrinks by a third, a page is stored as one literal.
+ * Pages of values, plain and in Zstandard. Random ids shrink only by their small alphabet, so the
+ * library's search for repeats is used only where a sample shows that it pays.
  */
 final class ValueEncoder implements PageEncoder {
   /** A page ends once it has this many bytes. */
   private static final int FULL_BYTES = 512 << 10;
 
-  private static final int PAGES_BETWEEN_TRIES = 15;
-
-  /** Snappy compresses this much at a time. */
-  private static final int SAMPLE_BYTES = 64 << 10;
-
-  /** With four bytes of length. */
-  private static final int LONG_LITERAL = 63 << 2;
+  private static final int PAGES_BETWEEN_SAMPLES = 15;
+  private static final int SAMPLE_BYTES = 32 << 10;
 
   private final Batches<Strings> batches;
   private Strings batch = new Strings(0, 0);
@@ -33,8 +26,10 @@ final class ValueEncoder implements PageEncoder {
   private final NullFlags flags = new NullFlags();
   private final Buffer content = new Buffer();
   private final Buffer compressed = new Buffer();
-  private int pagesUntilTry;
-  private boolean pays = true;
+  private int pagesUntilSample;
+
+  /** Null while the library is better. */
+  private @Nullable HuffmanFrames huffman;
 
   // The page that is being made.
   private int rows;
@@ -61,9 +56,7 @@ final class ValueEncoder implements PageEncoder {
     }
     int start = flags.prependTo(page, rows);
     return Page.of(
-        store(page, start, end - start),
-        end - start,
-        Page.Summary.ofValues(rows, flags.nulls(), text));
+        store(page, start), end - start, Page.Summary.ofValues(rows, flags.nulls(), text));
   }
 
   private boolean hasRow() {
@@ -104,31 +97,31 @@ final class ValueEncoder implements PageEncoder {
     batchRow = row;
   }
 
-  private Slice store(byte[] page, int start, int length) {
-    if (length > SAMPLE_BYTES && pagesUntilTry-- == 0) {
-      pays = compress(page, start, SAMPLE_BYTES, compressed).remaining() < SAMPLE_BYTES * 2 / 3;
-      pagesUntilTry = PAGES_BETWEEN_TRIES;
+  private Slice store(byte[] page, int start) {
+    if (end - NullFlags.MOST_BYTES > 4 * SAMPLE_BYTES && pagesUntilSample-- == 0) {
+      huffman = bestFor(page, end - SAMPLE_BYTES);
+      pagesUntilSample = PAGES_BETWEEN_SAMPLES;
     }
-    return pays ? compress(page, start, length, compressed) : asLiteral(page, start, length);
+    Slice frame =
+        huffman == null
+            ? null
+            : huffman.frameOf(
+                new Slice(page, start, end - start), NullFlags.MOST_BYTES - start, compressed);
+    return frame != null ? frame : compress(page, start, end - start, compressed);
   }
 
-  private static Slice asLiteral(byte[] page, int start, int length) {
-    ByteWriter header = new ByteWriter(16);
-    header.writeCount(length);
-    header.writeByte(LONG_LITERAL);
-    header.writeInt(length - 1);
-    byte[] first = header.toArray();
-    System.arraycopy(first, 0, page, start - first.length, first.length);
-    return new Slice(page, start - first.length, first.length + length);
+  private @Nullable HuffmanFrames bestFor(byte[] page, int sample) {
+    HuffmanFrames frames = Objects.requireNonNullElseGet(huffman, HuffmanFrames::new);
+    frames.learn(page, sample, SAMPLE_BYTES);
+    int searched = compress(page, sample, SAMPLE_BYTES, compressed).remaining();
+    Slice coded = frames.frameOf(new Slice(page, sample, SAMPLE_BYTES), 1, compressed);
+    return (coded != null && coded.remaining() < searched * 3 / 2) ? frames : null;
   }
 
   static Slice compress(byte[] page, int start, int length, Buffer room) {
-    byte[] stored = room.atLeast(Snappy.maxCompressedLength(length));
-    try {
-      return new Slice(stored, 0, Snappy.compress(page, start, length, stored, 0));
-    } catch (IOException e) {
-      throw new PermacodeException(PermacodeException.Kind.INTERNAL, "Compression failed.", e);
-    }
+    byte[] stored = room.atLeast(Math.toIntExact(Zstd.compressBound(length)));
+    return new Slice(
+        stored, 0, (int) Zstd.compressByteArray(stored, 0, stored.length, page, start, length, 1));
   }
 
   @Override

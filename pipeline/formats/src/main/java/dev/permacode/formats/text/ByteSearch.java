@@ -59,6 +59,25 @@ final class ByteSearch {
     return end;
   }
 
+  static int findDigit(byte[] bytes, int start, int end) {
+    return findDigitOrNot(bytes, start, end, HIGH_BITS);
+  }
+
+  static int findNonDigit(byte[] bytes, int start, int end) {
+    return findDigitOrNot(bytes, start, end, 0);
+  }
+
+  private static int findDigitOrNot(byte[] bytes, int start, int end, long flip) {
+    for (int at = start; at < end; at += Long.BYTES) {
+      long values = Bytes.getLong(bytes, at) ^ (ONES * '0');
+      long aboveNine = (((values & ~HIGH_BITS) + ONES * (0x80 - 10)) | values) & HIGH_BITS;
+      if (aboveNine != flip) {
+        return first(at, aboveNine ^ flip, end);
+      }
+    }
+    return end;
+  }
+
   private static long matches(long word, int wanted) {
     return below(word ^ (ONES * wanted), 1);
   }

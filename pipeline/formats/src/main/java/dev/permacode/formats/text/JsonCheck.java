@@ -61,10 +61,19 @@ final class JsonCheck implements RowCheck, FileEvidence.Part<JsonCheck> {
       return;
     }
     ofColumn.add(row.rowOffset());
-    if (!names.equals(lastBesideColumn)) {
+    if (!areAsBefore(names)) {
       lastBesideColumn = List.copyOf(names);
       names.forEach(name -> extentOf(name).isBesideColumn = true);
     }
+  }
+
+  /** With no iterator, which would take a tenth of a row's time. */
+  private boolean areAsBefore(List<String> names) {
+    boolean same = names.size() == lastBesideColumn.size();
+    for (int i = 0; same && i < names.size(); i++) {
+      same = names.get(i).equals(lastBesideColumn.get(i));
+    }
+    return same;
   }
 
   private void checkNull(JsonRows row) {

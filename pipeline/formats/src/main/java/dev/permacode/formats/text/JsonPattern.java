@@ -90,7 +90,14 @@ final class JsonPattern {
   }
 
   private static int after(byte[] text, byte[] bytes, int at, int limit) {
-    boolean fits = text.length <= limit - at && Bytes.equal(text, 0, bytes, at, text.length);
+    if (text.length > limit - at) {
+      return NO_MATCH;
+    }
+    // Most lines end in a brace and a line feed.
+    boolean fits =
+        text.length == 2
+            ? (bytes[at] == text[0] && bytes[at + 1] == text[1])
+            : Bytes.equal(text, 0, bytes, at, text.length);
     return fits ? at + text.length : NO_MATCH;
   }
 
@@ -112,10 +119,7 @@ final class JsonPattern {
   }
 
   private static int afterDigits(byte[] bytes, int start, int limit) {
-    int at = start;
-    while (at < limit && bytes[at] >= '0' && bytes[at] <= '9') {
-      at++;
-    }
-    return at == start || at - start > MOST_DIGITS ? NO_MATCH : at;
+    int at = ByteSearch.findNonDigit(bytes, start, limit);
+    return at <= start || at - start > MOST_DIGITS ? NO_MATCH : at;
   }
 }

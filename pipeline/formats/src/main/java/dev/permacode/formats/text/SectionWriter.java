@@ -82,8 +82,22 @@ final class SectionWriter<T> implements Chunks {
         out.add(style.lineBreak());
       }
       rowsWritten++;
+      if (input == null && columns.size() == 1) {
+        addCodesAlone(columns.getFirst(), out);
+      }
     }
     return true;
+  }
+
+  /** The rest of the batch needs no look at the table, as far as its next null. */
+  private void addCodesAlone(Cursor<T> cells, Sink out) {
+    if (cells.batch() instanceof Codes codes) {
+      int next = cells.row() + 1;
+      int added =
+          out.addLines(codes.array(), next, style.openings().getFirst(), style.closing()) - next;
+      cells.skip(added);
+      rowsWritten += added;
+    }
   }
 
   private boolean advance() {

@@ -1,11 +1,13 @@
 package dev.permacode.formats.text;
 
 import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.Codes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.IntStream;
 
 /** Output bytes on their way to becoming a chunk of a file. */
 final class Sink {
@@ -14,6 +16,16 @@ final class Sink {
 
   private static final int MOST_DIGITS = 19;
   private static final long EIGHT_DIGITS = 100_000_000;
+
+  /** Those under 100: their digits, and in the highest byte how many they are. 0 has none. */
+  private static final int[] SHORT_NUMBERS =
+      IntStream.range(0, 100)
+          .map(
+              n ->
+                  n < 10
+                      ? (Math.min(n, 1) << 24 | ('0' + n))
+                      : (2 << 24 | ('0' + n % 10) << 8 | ('0' + n / 10)))
+          .toArray();
 
   /** With room for the row that fills a chunk, unless that is a long one. */
   private static final int POOLED_BYTES = CHUNK_BYTES + CHUNK_BYTES / 16;
@@ -101,10 +113,13 @@ final class Sink {
 
   /** Most are punctuation, which is not worth a bulk copy. */
   void add(byte[] source) {
-    if (source.length == 1) {
-      add(source[0]);
-    } else if (source.length > 1) {
+    if (source.length > 2) {
       add(source, 0, source.length);
+    } else if (source.length > 0) {
+      reserve(source.length);
+      bytes[size] = source[0];
+      size += source.length;
+      bytes[size - 1] = source[source.length - 1];
     }
   }
 
@@ -117,15 +132,31 @@ final class Sink {
   void addDecimal(long positive) {
     reserve(MOST_DIGITS + Long.BYTES);
     long upper = positive / EIGHT_DIGITS;
-    long digits = digitsOf(positive - upper * EIGHT_DIGITS);
-    int zeros = 0;
-    if (upper > 0) {
+
+    if (upper >= SHORT_NUMBERS.length) {
       addDecimal(upper);
     } else {
-      zeros = Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE;
+      // With no branch, since a column has codes on both sides of a hundred million.
+      int first = SHORT_NUMBERS[(int) upper];
+      Bytes.setInt(bytes, size, first);
+      size += first >>> 24;
     }
+    long digits = digitsOf(positive - upper * EIGHT_DIGITS);
+    long hasUpper = -upper >>> 63;
+    int zeros = Long.numberOfTrailingZeros(digits | hasUpper | 1L << 56) / Byte.SIZE;
     Bytes.setLong(bytes, size, (digits | 0x3030_3030_3030_3030L) >>> (zeros * Byte.SIZE));
     size += Long.BYTES - zeros;
+  }
+
+  /** Adds a line for each code, until one is none or this is full. Returns where it stopped. */
+  int addLines(long[] codes, int from, byte[] opening, byte[] closing) {
+    int row = from;
+    for (; row < codes.length && codes[row] != Codes.NONE && !isFull(); row++) {
+      add(opening);
+      addDecimal(codes[row]);
+      add(closing);
+    }
+    return row;
   }
 
   /** Eight digits, the first in the lowest byte. Each step halves all groups of digits at once. */

@@ -44,7 +44,7 @@ final class Totals {
   }
 
   private static boolean isNamed(Rows row) {
-    int first = Character.toUpperCase(row.value[row.valueStart] & 0xff);
+    int first = row.value[row.valueStart] & ~('a' ^ 'A');
     return row.valueLength <= LONGEST_NAME_BYTES
         && (first == 'T' || first == 'G')
         && ValueProfile.isWord(row)

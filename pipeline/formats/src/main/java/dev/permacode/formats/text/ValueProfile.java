@@ -97,25 +97,14 @@ final class ValueProfile {
 
   /** Whether the value has neither a digit nor an at sign. */
   static boolean isWord(Rows row) {
-    for (int at = row.valueStart; at < row.valueStart + row.valueLength; at++) {
-      if (isDigit(row.value[at]) || row.value[at] == '@') {
-        return false;
-      }
-    }
-    return true;
+    int end = row.valueStart + row.valueLength;
+    return ByteSearch.findDigit(row.value, row.valueStart, end) == end
+        && ByteSearch.find(row.value, row.valueStart, end, '@') == end;
   }
 
   private static boolean isNumber(Rows row) {
-    for (int at = row.valueStart; at < row.valueStart + row.valueLength; at++) {
-      if (!isDigit(row.value[at])) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean isDigit(byte next) {
-    return next >= '0' && next <= '9';
+    int end = row.valueStart + row.valueLength;
+    return ByteSearch.findNonDigit(row.value, row.valueStart, end) == end;
   }
 
   /** Whether the value has an at sign, then a point, and then at least two bytes. */

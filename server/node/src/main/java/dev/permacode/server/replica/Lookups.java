@@ -14,6 +14,7 @@ import dev.permacode.storage.Chain;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Encodes and decodes in one dictionary's shards on this node. */
@@ -108,9 +109,12 @@ final class Lookups {
   }
 
   Reply.Blocks decode(NodeRequest.Decode decode) {
-    long[] codes = decode.codes();
-    Chain[] chains = chainsOf(decode.shards(), codes, decode.at());
-    return new Reply.Blocks(holdings.decode(chains, decode.shards(), codes));
+    long[] codes = PackedCodes.unpack(decode.codes(), decode.count());
+    int[] shards = new int[codes.length];
+    for (int i = 0, from = 0; i < decode.shards().length; from += decode.counts()[i++]) {
+      Arrays.fill(shards, from, from + decode.counts()[i], decode.shards()[i]);
+    }
+    return new Reply.Blocks(holdings.decode(chainsOf(shards, codes, decode.at()), shards, codes));
   }
 
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {

@@ -43,6 +43,8 @@ public final class TrainingStore implements AutoCloseable {
   }
 
   TrainingStore() throws IOException {
+    // Or each answer waits 40 ms for an acknowledgement.
+    System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", this::serve);
     server.start();

@@ -1,6 +1,7 @@
 package dev.permacode.store.s3;
 
 import dev.permacode.store.FileReplacedException;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location.Kind;
 import dev.permacode.store.Location.Status;
 import dev.permacode.store.Locations;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -39,6 +41,7 @@ final class Bucket {
   private static final int PRECONDITION_FAILED = 412;
   private static final int NO_SUCH_RANGE = 416;
   private static final int PROBES = 3;
+  private static final int MOST_BYTES_READ_BEFORE_REFUSAL = 64 << 10;
 
   /** Some bytes of an object, with what the whole of it is. */
   record Slice(byte[] bytes, Status object) {}
@@ -191,7 +194,9 @@ final class Bucket {
 
   /** False if there is such an object. */
   boolean putIfAbsent(String key, byte[] bytes) throws IOException {
-    if (!honoursIfNoneMatch) {
+    if (bytes.length > MOST_BYTES_READ_BEFORE_REFUSAL) {
+      return putLargeIfAbsent(key, bytes);
+    } else if (!honoursIfNoneMatch) {
       synchronized (this) {
         if (!honoursIfNoneMatch) {
           return putAndProbe(key, bytes);
@@ -199,6 +204,27 @@ final class Bucket {
       }
     }
     return putIfNoneMatch(key, bytes);
+  }
+
+  /** A store refuses such a write by hanging up, so it can't be the probe, and has no answer. */
+  private boolean putLargeIfAbsent(String key, byte[] bytes) throws IOException {
+    S3Location file = new S3Location(this, key);
+    if (file.object() != null) {
+      return false;
+    }
+    while (!honoursIfNoneMatch) {
+      String probe = file.resolve("../" + LocalFile.TEMPORARY + UUID.randomUUID()).key;
+      var _ = putIfAbsent(probe, new byte[0]);
+      delete(probe);
+    }
+    try {
+      return putIfNoneMatch(key, bytes);
+    } catch (FileSystemException e) {
+      if (file.object() == null) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /**

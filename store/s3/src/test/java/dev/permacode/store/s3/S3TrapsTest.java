@@ -196,6 +196,20 @@ final class S3TrapsTest {
     assertThatThrownBy(() -> top.resolve("log/2").create(EVERYONE, new byte[1]))
         .hasMessageContaining("ignores If-None-Match");
     assertThat(top.resolve("log").names()).containsExactly("1");
+    assertThatThrownBy(() -> top.resolve("log/3").create(EVERYONE, new byte[1 << 20]))
+        .hasMessageContaining("ignores If-None-Match");
+    assertThat(top.resolve("log").names()).containsExactly("1");
+  }
+
+  /** With no proxy, which would read all of it where the store hangs up. */
+  @Test
+  void aLargeFileMayBeTheFirstThatIsCreatedAndIsCreatedOnce() throws Exception {
+    Location direct = through(minio.endpoint()).resolve("out/a");
+    byte[] bytes = random(15 << 20, 1);
+    assertThat(direct.create(EVERYONE, bytes)).isTrue();
+    assertThat(direct.create(EVERYONE, random(15 << 20, 2))).isFalse();
+    assertHas(bytes);
+    assertThat(top.resolve("out").names()).containsExactly("a");
   }
 
   @Test

@@ -44,8 +44,8 @@ final class VectorKernels implements Kernels {
   }
 
   @Override
-  public boolean expandSnappy(byte[] block, int start, int length, byte[] into, int size) {
-    return SNAPPY.get().expand(block, start, length, into, size);
+  public long expandSnappy(byte[] block, int from, int end, byte[] into, int at, int size) {
+    return SNAPPY.get().expand(block, from, end, into, at, size);
   }
 
   @Override

@@ -23,16 +23,9 @@ final class VectorSnappy {
   /** For what the last tag in hand may need. */
   private static final int MARGIN = VectorTags.LONGEST_TAG + LONGEST_COPY;
 
-  /** After a literal too long for the vectors, another may well cut their work short. */
-  private static final int CAUTIOUS_BYTES = 512;
-
   private static final int MOVE = 32;
   private static final int LANES = INTS.length();
   private static final int MOST_TAGS = MOST_BYTES / 2 + 4 * LANES;
-  private static final int LONGEST_SHORT_LITERAL = 60;
-
-  /** Long literals come in crowds, so this many short tags must pass before vectors are tried. */
-  private static final int CALM = 8;
 
   /** For each period, the lanes that repeat so many bytes. */
   private static final byte[] REPEATS = new byte[(WIDTH + 1) * LONGEST_COPY];
@@ -56,37 +49,16 @@ final class VectorSnappy {
   private int in;
   private int out;
 
-  boolean expand(byte[] block, int start, int length, byte[] area, int size) {
-    int end = start + length;
-    in = start;
-    out = 0;
-    if (!takeSize(block, end, size)) {
-      return false;
+  long expand(byte[] block, int from, int end, byte[] area, int at, int size) {
+    in = from;
+    out = at;
+    for (boolean tookAll = true; tookAll && end - in > MARGIN; ) {
+      tookAll = takeMany(block, Math.min(MOST_BYTES, end - in - MARGIN), area, size);
     }
-    for (int most = MOST_BYTES; in < end; ) {
-      int bytes = Math.min(most, end - in - MARGIN);
-      boolean plainly = bytes <= 0 || VectorTags.isLongLiteral(block[in]);
-      most = plainly ? CAUTIOUS_BYTES : MOST_BYTES;
-      boolean isGood =
-          plainly ? takePlainly(block, end, area, size) : takeMany(block, bytes, area, size);
-      if (!isGood) {
-        return false;
-      }
-    }
-    return out == size;
+    return (long) in << Integer.SIZE | out;
   }
 
-  private boolean takeSize(byte[] block, int end, int size) {
-    for (int rest = size; in < end; rest >>>= 7) {
-      if (block[in++] != (byte) (rest < 0x80 ? rest : rest | 0x80)) {
-        return false;
-      } else if (rest < 0x80) {
-        return true;
-      }
-    }
-    return false;
-  }
-
+  /** Returns whether it took all. After a damaged tag it has taken none. */
   private boolean takeMany(byte[] block, int bytes, byte[] area, int size) {
     int input = size + LONGEST_COPY;
     System.arraycopy(block, in, area, input, bytes + MARGIN);
@@ -109,12 +81,15 @@ final class VectorSnappy {
         return false;
       }
     }
+    if (count < found && !VectorTags.isTooLong(tags[count])) {
+      return false;
+    }
     in +=
         (sources[count] & Integer.MAX_VALUE)
             - input
             - ((tags[count] & 0xFF) == VectorTags.LENGTH_IN_ONE_BYTE ? 2 : 1);
     out = targets[count];
-    return count == found || VectorTags.isTooLong(tags[count]);
+    return count == found;
   }
 
   /**
@@ -209,38 +184,5 @@ final class VectorSnappy {
       }
     }
     return period > 0;
-  }
-
-  private boolean takePlainly(byte[] block, int end, byte[] area, int size) {
-    for (int calm = 0; calm < CALM && in < end; calm++) {
-      int tag = block[in++] & 0xFF;
-      int kind = tag & 3;
-      long length = (tag >> 2) + 1L;
-      int extra = kind == 0 ? (int) Math.max(0, length - LONGEST_SHORT_LITERAL) : 1 << (kind - 1);
-      if (extra > end - in) {
-        return false;
-      }
-      long number = 0;
-      for (int i = 0; i < extra; i++) {
-        number |= (block[in++] & 0xFFL) << (i * Byte.SIZE);
-      }
-      if (kind == 1) {
-        length = ((tag >> 2) & 7) + 4L;
-        number |= (tag & 0xE0L) << 3;
-      } else if (kind == 0 && extra > 0) {
-        length = number + 1;
-        calm = 0;
-      }
-      if (length > size - out || (kind == 0 ? length > end - in : number > out)) {
-        return false;
-      } else if (kind == 0) {
-        System.arraycopy(block, in, area, out, (int) length);
-        in += (int) length;
-      } else if (!moveOdd(area, out - (int) number, out)) {
-        return false;
-      }
-      out += (int) length;
-    }
-    return true;
   }
 }

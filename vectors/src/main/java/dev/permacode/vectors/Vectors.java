@@ -7,6 +7,7 @@ import dev.permacode.core.strings.Kernels;
 import dev.permacode.core.strings.Polymur;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
+import dev.permacode.core.strings.SnappyBlock;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -29,6 +30,7 @@ public final class Vectors {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(1);
   private static final int ROWS = 200;
   private static final int SNAPPY_BYTES = 20_000;
+  private static final int SNAPPY_HEADER = 3;
 
   private Vectors() {}
 
@@ -112,10 +114,12 @@ public final class Vectors {
     for (Strings strings : List.of(even, mixed, sparse, Samples.strings(random, 1, Samples.UUID))) {
       exercises.add(exerciseOf(kernels, shapes, strings));
     }
-    byte[] expanded = new byte[SNAPPY_BYTES + Kernels.SNAPPY_SLACK];
-    for (int longOneIn : new int[] {10, 1000}) {
+    byte[] expanded = new byte[SNAPPY_BYTES + SnappyBlock.SLACK];
+    for (int longOneIn : new int[] {10, 20, 30, 100, 1000, Integer.MAX_VALUE}) {
       byte[] block = Samples.snappy(random, SNAPPY_BYTES, longOneIn);
-      exercises.add(() -> kernels.expandSnappy(block, 0, block.length, expanded, SNAPPY_BYTES));
+      exercises.add(
+          () ->
+              kernels.expandSnappy(block, SNAPPY_HEADER, block.length, expanded, 0, SNAPPY_BYTES));
     }
     return exercises;
   }

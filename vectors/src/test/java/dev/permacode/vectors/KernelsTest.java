@@ -13,6 +13,7 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Polymur;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
+import dev.permacode.core.strings.SnappyBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Canonizer;
 import dev.permacode.core.values.Cells;
@@ -240,11 +241,14 @@ class KernelsTest {
     byte[] stored = new byte[start + block.length + random.nextInt(2) * 200];
     random.nextBytes(stored);
     System.arraycopy(block, 0, stored, start, block.length);
-    byte[] area = new byte[size + Kernels.SNAPPY_SLACK];
-    random.nextBytes(area);
-    return kernels.expandSnappy(stored, start, block.length, area, size)
-        ? Arrays.copyOf(area, size)
-        : null;
+    return bothWays(
+        () -> {
+          byte[] area = new byte[size + SnappyBlock.SLACK];
+          random.nextBytes(area);
+          return SnappyBlock.expand(stored, start, block.length, area, size)
+              ? Arrays.copyOf(area, size)
+              : null;
+        });
   }
 
   private void damage(byte[] bytes, int places) {

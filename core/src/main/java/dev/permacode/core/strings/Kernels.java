@@ -7,8 +7,6 @@ import java.util.List;
  * twin that gives the same result, and that runs until {@link KernelSwitch} has these.
  */
 public interface Kernels {
-  /** The room that {@link #expandSnappy} needs after its output. */
-  int SNAPPY_SLACK = 9 << 10;
 
   /** The twin of {@link KeyedHash#ofRange}, for all 64 bits. */
   interface Hashing {
@@ -54,8 +52,8 @@ public interface Kernels {
   int addPrefixed(byte[] source, int start, int end, int most, Strings into);
 
   /**
-   * Expands a Snappy block of a known size into the start of an array. Returns false for one that
-   * is damaged or unusual, which is then the library's to judge.
+   * Expands some of a {@link SnappyBlock}'s tags, or none. It stops before one that is damaged or
+   * unusual, and returns that one's place in the high half, and the output's end in the low.
    */
-  boolean expandSnappy(byte[] block, int start, int length, byte[] into, int size);
+  long expandSnappy(byte[] block, int from, int end, byte[] into, int at, int size);
 }

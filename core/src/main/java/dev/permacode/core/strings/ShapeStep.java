@@ -102,6 +102,7 @@ record ShapeStep(
 
   private long characters(long nibbles) {
     long letters = ((nibbles + 6 * ONES) >>> 4) & ONES;
-    return (nibbles + '0' * ONES + letters * letterGap) & digitMask;
+    return (nibbles + '0' * ONES + (((letters << Byte.SIZE) - letters) & (letterGap * ONES)))
+        & digitMask;
   }
 }

@@ -60,13 +60,20 @@ final class IdSpellings {
         row++;
       } else if ((knowsLowerUuids || knowsUpperUuids)
           && Uuids.isText(cell.bytes, start, length, !knowsLowerUuids)
-          && !notes.isNews(orderInText(start, true))) {
+          && !isOfNewOrder(start)) {
         row = knownUuids().skipSome(values, row + 1);
       } else {
         break;
       }
     }
     return row;
+  }
+
+  private boolean isOfNewOrder(int start) {
+    boolean isRandom =
+        cell.bytes[start + 14] == '0' + ByteOrder.RANDOM && hexAt(start + 19) >> 2 == 2;
+    return (!isRandom || notes.isNews(ByteOrder.STANDARD))
+        && notes.isNews(orderInText(start, true));
   }
 
   void forgetPattern() {

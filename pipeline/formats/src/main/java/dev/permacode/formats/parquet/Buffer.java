@@ -1,6 +1,6 @@
 package dev.permacode.formats.parquet;
 
-import dev.permacode.core.strings.Kernels;
+import dev.permacode.core.strings.SnappyBlock;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class Buffer implements AutoCloseable {
   /** Spare bytes after any size asked for: for moves of whole words, and for Snappy. */
-  static final int SLACK = Kernels.SNAPPY_SLACK;
+  static final int SLACK = SnappyBlock.SLACK;
 
   /** A file can ask for any size, so one that would endanger the heap is refused. */
   private static final long MOST_BYTES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);

@@ -2,8 +2,7 @@ package dev.permacode.formats.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
-import dev.permacode.core.strings.KernelSwitch;
-import dev.permacode.core.strings.Kernels;
+import dev.permacode.core.strings.SnappyBlock;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,9 +51,9 @@ final class Decompression {
   /** Whatever this doesn't take is for the codec's library to judge. */
   private static boolean expandQuickly(
       CompressionCodec codec, Slice stored, byte[] content, int size) {
-    Kernels kernels = KernelSwitch.current();
-    if (codec == CompressionCodec.SNAPPY && kernels != null) {
-      return kernels.expandSnappy(
+
+    if (codec == CompressionCodec.SNAPPY) {
+      return SnappyBlock.expand(
           stored.bytes(), stored.position(), stored.remaining(), content, size);
     }
     return codec == CompressionCodec.ZSTD && CodeFrame.expand(stored, content, size);

@@ -180,12 +180,7 @@ final class LocalWorkerTest extends Workbench {
     } finally {
       Cli.signal("CONT", worker());
     }
-    Cli.waitUntil(
-        () -> {
-          Running versions = start("versions");
-          versions.await().succeeded();
-          return workerRan(versions);
-        });
+    awaitUsefulWorker();
     assertThat(committedLoads()).hasSize(1);
   }
 
@@ -211,6 +206,29 @@ final class LocalWorkerTest extends Workbench {
     load.close();
     Cli.waitUntil(() -> workerRan(load));
     assertThat(inWorker(start("versions", "--json")).json()).isEmpty();
+  }
+
+  @Test
+  void aCommandThatIsKilledWhileItsJvmStartsFreesTheWorker() throws Exception {
+    Running load = start("load", "-");
+    Path name = Path.of("/proc/" + load.process().pid() + "/comm");
+    while (!Files.readString(name).equals("java\n")) {
+      Thread.onSpinWait();
+    }
+    Thread.sleep(15);
+    load.close();
+
+    awaitUsefulWorker();
+    assertThat(committedLoads()).isEmpty();
+  }
+
+  private void awaitUsefulWorker() throws Exception {
+    Cli.waitUntil(
+        () -> {
+          Running versions = start("versions");
+          versions.await().succeeded();
+          return workerRan(versions);
+        });
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.permacode.client;
 
 import dev.permacode.client.read.Lookups;
+import dev.permacode.client.read.Positions;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.client.values.Intake;
 import dev.permacode.client.values.ValueReader;
@@ -379,6 +380,11 @@ public final class Snapshot {
   public Optional<Strings> decodeWithin(Codes codes, long maxBytes) {
     checkCodes(codes, Snapshot::atIndex);
     return lookups.decode(lineage, codes.array(), maxBytes);
+  }
+
+  /** For Permacode's own tools. It may change in any release. */
+  public Positions positions() {
+    return new Positions(lookups, lineage);
   }
 
   /**

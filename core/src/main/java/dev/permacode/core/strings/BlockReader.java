@@ -142,14 +142,12 @@ public final class BlockReader {
     return header.labels.read(data.bytes(), skip(data.bytes(), at, 1) - header.labelBytes);
   }
 
-  public boolean hasLabels() {
-    return header.labels != null;
+  /** Whether {@link #select} takes it. It takes none that may have a tombstone. */
+  public boolean canSelect() {
+    return header.labels == null || (header.uniform && !header.labels.mayHaveErased());
   }
 
-  /**
-   * A block of the strings at rising indexes, until it has {@code maxBytes} of them. This one must
-   * have no labels.
-   */
+  /** A block of the strings at rising indexes, until it has {@code maxBytes} of them. */
   public byte[] select(Window offsets, Window data, long offset, int[] indexes, int maxBytes) {
     if (header.uniform) {
       int fit = (maxBytes - 1) / Math.max(1, header.table.shapes[0].length) + 1;
@@ -179,7 +177,10 @@ public final class BlockReader {
   }
 
   private byte[] selectUniform(Window data, long firstKey, int[] indexes, int count) {
-    byte[] block = Packer.emptyUniform(header.table, 0, count);
+    byte[] block =
+        header.labels == null
+            ? Packer.emptyUniform(header.table, 0, count)
+            : LabelledBlock.emptyUniform(header.table, header.labels, count);
     int stride = header.stride();
     int start = block.length - PADDING - count * stride;
     for (int from = 0, to = 1; from < count; from = to++) {

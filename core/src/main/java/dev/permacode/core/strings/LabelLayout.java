@@ -42,6 +42,11 @@ final class LabelLayout {
     }
   }
 
+  /** The middle word's lowest bit says whether a string is erased. */
+  boolean mayHaveErased() {
+    return widths[1] > 0 || (bases[1] & 1) != 0;
+  }
+
   /** The length of each label. */
   int bytes() {
     return widths[0] + widths[1] + widths[2];

@@ -33,6 +33,21 @@ public final class LabelledBlock {
     return labelled;
   }
 
+  /** A uniform block with room for so many keys and labels. */
+  static byte[] emptyUniform(Shapes table, LabelLayout layout, int count) {
+    byte[] bare =
+        BlockHeader.withCounts(
+            Packer.emptyUniform(table, 0, 0), count, count * table.shapes[0].length);
+    ByteWriter out = new ByteWriter(bare.length + LabelLayout.HEADER_BYTES);
+    out.writeBytes(bare, 0, bare.length);
+    layout.writeHeader(out);
+    byte[] header = out.toArray();
+    header[0] |= LABELLED;
+    Bytes.setInt(header, 1, header.length);
+    return Arrays.copyOf(
+        header, header.length + count * (table.shapes[0].packedLength + layout.bytes()) + PADDING);
+  }
+
   /** For keys of several lengths, which are unpacked from a copy without the labels. */
   static Keys unpack(
       BlockHeader header, byte[] block, LabelLayout layout, Strings keys, Strings into) {

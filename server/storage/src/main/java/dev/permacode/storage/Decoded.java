@@ -40,7 +40,7 @@ final class Decoded {
     return isErased != null && IntStream.range(from, to).anyMatch(isErased);
   }
 
-  /** The block must have no labels, and no erased string. */
+  /** The block must have no erased string. */
   void add(byte[] block) {
     packPlain();
     blocks.add(block);

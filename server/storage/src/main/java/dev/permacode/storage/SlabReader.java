@@ -164,12 +164,12 @@ final class SlabReader {
   }
 
   /**
-   * Adds strings of one block without unpacking them, unless they have labels. Returns how many it
-   * took of the rising ordinals from {@code from} on.
+   * Adds strings of one block without unpacking them, if it allows that. Returns how many it took
+   * of the rising ordinals from {@code from} on.
    */
   int copyPacked(int[] ordinals, int from, Decoded into) {
     BlockReader header = enterBlockOf(ordinals[from]);
-    if (header.hasLabels()) {
+    if (!header.canSelect()) {
       return 0;
     }
     int end = Spans.floor(Arrays.binarySearch(ordinals, from, ordinals.length, endOfBlock - 1)) + 1;

@@ -30,6 +30,7 @@ public final class DiskTrial {
     FileUtils.deleteDirectory(folder.toFile());
     double megabytes = (double) (STREAMS * blocks * BLOCK_BYTES) / 1e6;
     return new Figures()
+        .with("disk_s", writing)
         .with(WRITING, megabytes / writing)
         .with("disk_with_reading_mb_s", megabytes / (writing + reading));
   }

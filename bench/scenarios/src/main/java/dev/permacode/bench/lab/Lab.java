@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Lab implements Closeable {
   public static final String DICTIONARY = "users";
   private static final String STATE_FILE = "bench.json";
+
+  /** 30 s at the full size. */
+  private static final long STRINGS_PER_MILLISECOND_OF_REST = 10_000;
 
   private final LabOptions options;
   private final Path folder;
@@ -155,6 +159,14 @@ public final class Lab implements Closeable {
     return write("hour", traffic.hour(ledger.size()));
   }
 
+  /**
+   * A virtual disk may take a burst quickly, and then crawl until its host has stored that. Without
+   * a rest, a bulk write would pay for the one before, such as that of its input.
+   */
+  public void restDisk() {
+    Meter.pause(Duration.ofMillis(state.baseSize() / STRINGS_PER_MILLISECOND_OF_REST));
+  }
+
   public <T> Measured<T> measure(Meter.Work<T> work) throws IOException {
     List<ProcessHandle> nodes = cluster.runningNodes();
     List<ProcessHandle> resident = new ArrayList<>(nodes);
@@ -212,6 +224,7 @@ public final class Lab implements Closeable {
   public Figures loadApart(Input distinct) throws IOException {
     String name = "apart";
     create(name);
+    restDisk();
     Measured<JsonNode> run = measure(() -> cluster.run("load", name, distinct.folder()));
     expect("size", distinct.rows().count(), run.result().required("size").asLong());
     cluster.run("drop", name, "--confirm", name);
@@ -222,6 +235,7 @@ public final class Lab implements Closeable {
   public Figures importAfresh(Input pairs) throws IOException {
     cluster.run("drop", DICTIONARY, "--confirm", DICTIONARY);
     create(DICTIONARY);
+    restDisk();
     Measured<JsonNode> run =
         measure(
             () ->

@@ -4,6 +4,7 @@ import static dev.permacode.bench.lab.Figures.CORE;
 import static dev.permacode.bench.lab.Figures.WALL;
 
 import dev.permacode.bench.data.Input;
+import dev.permacode.bench.lab.DiskTrial;
 import dev.permacode.bench.lab.DuckDb;
 import dev.permacode.bench.lab.DuckDb.Plan;
 import dev.permacode.bench.lab.Figures;
@@ -35,9 +36,20 @@ final class Rival {
   /** Builds DuckDB's dictionaries, and then the cluster's. */
   void buildBoth(Lab lab, Report report) throws IOException {
     Input base = lab.writeBase();
-    takeTurns(lab, report, "build", duckDb -> duckDb.build(base));
+    takeTurns(
+        lab,
+        report,
+        "build",
+        duckDb -> {
+          lab.restDisk();
+          return duckDb.build(base);
+        });
     turns.clear();
+    lab.restDisk();
     lab.build(base, report);
+    lab.restDisk();
+    report.add(
+        "dd of as many bytes", DiskTrial.run(lab.scratch("disk"), lab.cluster().packBytes()));
     lab.noteDuckDbIsLevel();
     lab.clearScratch();
   }

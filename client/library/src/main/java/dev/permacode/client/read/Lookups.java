@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes and decodes batches: each distinct key is asked about once, in one request a node. */
 public final class Lookups {
@@ -119,11 +120,7 @@ public final class Lookups {
 
   /** The codes must all be in the version, or none. Empty if the strings exceed the limit. */
   public Optional<Strings> decode(Lineage version, long[] codes, long maxBytes) {
-    try {
-      return Optional.of(decode(version, codes, new AnswerLimit(maxBytes)));
-    } catch (AnswerLimit.Exceeded e) {
-      return Optional.empty();
-    }
+    return AnswerLimit.within(maxBytes, limit -> decode(version, codes, limit));
   }
 
   private Strings decode(Lineage version, long[] codes, AnswerLimit allowance) {
@@ -184,8 +181,27 @@ public final class Lookups {
 
   private Strings decode(Lineage version, long[] codes, int from, int to, AnswerLimit allowance) {
     Distinct wanted = distinct(codes, from, to);
+    long[] positions =
+        hasImported(version, wanted) ? positionsOf(version, wanted.codes, wanted.count) : null;
+    return decode(version, codes, from, to, wanted, positions, allowance);
+  }
+
+  Strings decodeAt(Lineage version, long[] codes, long[] positions, AnswerLimit allowance) {
+    Distinct wanted =
+        new Distinct(codes, codes.length, IN_ORDER);
+    return decode(version, codes, 0, codes.length, wanted, positions, allowance);
+  }
+
+  private Strings decode(
+      Lineage version,
+      long[] codes,
+      int from,
+      int to,
+      Distinct wanted,
+      long @Nullable [] stored,
+      AnswerLimit allowance) {
     int ranks = wanted.count;
-    Distinct positions = hasImported(version, wanted) ? positionsOf(version, wanted) : null;
+    Distinct positions = stored == null ? null : distinct(stored, 0, stored.length);
     long[] distinct = positions == null ? wanted.codes : positions.codes;
     Strings found =
         new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
@@ -220,10 +236,10 @@ public final class Lookups {
             .anyMatch(code -> version.importOf(code) != null);
   }
 
-  private Distinct positionsOf(Lineage version, Distinct wanted) {
-    long[] positions = imported.positionsOf(version, wanted.codes, wanted.count);
-    requireNoGap(wanted.codes, positions);
-    return distinct(positions, 0, positions.length);
+  long[] positionsOf(Lineage version, long[] codes, int count) {
+    long[] positions = imported.positionsOf(version, codes, count);
+    requireNoGap(codes, positions);
+    return positions;
   }
 
   private void requireNoGap(long[] codes, long[] positions) {
@@ -239,8 +255,7 @@ public final class Lookups {
 
   /** The request to erase the strings of these rising codes. */
   public CatalogRequest.Erase toErase(Lineage version, long[] codes) {
-    long[] positions = imported.positionsOf(version, codes, codes.length);
-    requireNoGap(codes, positions);
+    long[] positions = positionsOf(version, codes, codes.length);
     Arrays.sort(positions);
     int[] shards = Stretch.shards(codeMap.stretches(version, positions, positions.length));
     return new CatalogRequest.Erase(shardMap.spec.id(), version.head(), shards, positions, "");

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values of all of some columns' codes. Each is fetched once and in the order of the codes, so
+ * The values of all of some columns' codes. Each is fetched once and in the order of storage, so
  * nodes read their pages in turn, where decoding batch by batch would have them read one for each
  * row. A <em>wave</em> is as many as fit in memory (R12). The last stays there, and the others'
  * values are spilled in the order of their rows.
@@ -55,7 +55,7 @@ public final class ValueTable {
 
   private final Snapshot snapshot;
   private final List<Piece> pieces;
-  private final UsedCodes used;
+  private final FetchOrder order;
   private final int count;
 
   /** By rank. Those before the first that is held have been spilled. */
@@ -70,10 +70,10 @@ public final class ValueTable {
   /** By wave. */
   private final Map<Piece, List<SpilledValues>> spilled = new ConcurrentHashMap<>();
 
-  private ValueTable(Snapshot snapshot, List<Piece> pieces, UsedCodes used, int count) {
+  private ValueTable(Snapshot snapshot, List<Piece> pieces, FetchOrder order, int count) {
     this.snapshot = snapshot;
     this.pieces = pieces;
-    this.used = used;
+    this.order = order;
     this.count = count;
     parts = new Strings[Math.ceilDiv(count, PART_CODES)];
     waveOfPart = new int[parts.length];
@@ -101,8 +101,18 @@ public final class ValueTable {
     if (count == 0 || count > Integer.MAX_VALUE) {
       return null;
     }
-    ValueTable table = new ValueTable(snapshot, pieces, used, (int) count);
-    return table.fetchInWaves(memoryBytes - setBytes, spool) ? table : null;
+    long sortBytes = FetchOrder.ByPosition.bytesFor(snapshot, count);
+    boolean sorts =
+        setBytes + sortBytes <= memoryBytes / 2
+            && FetchOrder.ByPosition.suits(snapshot, used, (int) count);
+    FetchOrder order =
+        sorts
+            ? new FetchOrder.ByPosition(snapshot, used, (int) count)
+            : new FetchOrder.ByCode(snapshot, used);
+    ValueTable table = new ValueTable(snapshot, pieces, order, (int) count);
+    return table.fetchInWaves(memoryBytes - setBytes - (sorts ? sortBytes : 0), spool)
+        ? table
+        : null;
   }
 
   private boolean fetchInWaves(long memoryBytes, Spool spool)
@@ -111,10 +121,9 @@ public final class ValueTable {
       if ((long) (end - firstHeld) * (MOST_WAVES - wave) < parts.length - firstHeld) {
         return false;
       }
-      long first = used.withRanks(firstHeld * PART_CODES, 1).get(0);
-      long limit = used.withRanks(end * PART_CODES, 1).get(0);
+      int limit = end * PART_CODES;
       try {
-        Parallel.forEach(pieces, piece -> spill(piece, first, limit, spool));
+        Parallel.forEach(pieces, piece -> spill(piece, firstHeld * PART_CODES, limit, spool));
       } catch (PermacodeException unwritable) {
         // A full temporary folder only costs time. A bad input fails again, batch by batch.
         return false;
@@ -136,8 +145,8 @@ public final class ValueTable {
         part -> {
           if (room.get() >= 0) {
             int first = part * PART_CODES;
-            snapshot
-                .decodeWithin(used.withRanks(first, Math.min(PART_CODES, count - first)), partBytes)
+            order
+                .fetch(first, Math.min(PART_CODES, count - first), partBytes)
                 .ifPresentOrElse(
                     values -> {
                       parts[part] = values;
@@ -162,20 +171,22 @@ public final class ValueTable {
     return differing == 0 ? values.length(0) : 0;
   }
 
-  private void spill(Piece piece, long firstCode, long limit, Spool spool)
+  private void spill(Piece piece, int firstRank, int limit, Spool spool)
       throws InterruptedException {
     SpilledValues values = new SpilledValues(spool);
     Reader reader = new Reader(List.of());
     piece.forEachBatch(
         codes -> {
+          snapshot.checkCodes(new Codes(codes), _ -> "");
+          int[] ranks = new int[codes.length];
+          order.findRanks(codes, 0, codes.length, ranks);
           long[] own = new long[codes.length];
           int kept = 0;
-          for (long code : codes) {
-            own[kept] = code;
-            kept += (int) (((code - limit) & ~(code - firstCode)) >>> 63);
+          for (int row = 0; row < codes.length; row++) {
+            own[kept] = codes[row];
+            kept += (int) (((ranks[row] - limit) & ~(ranks[row] - firstRank) & -codes[row]) >>> 63);
           }
           own = Arrays.copyOf(own, kept);
-          snapshot.checkCodes(new Codes(own), _ -> "");
           for (int row = 0; row < kept; ) {
             Strings some = reader.valuesOf(own, row);
             values.add(some);
@@ -208,7 +219,7 @@ public final class ValueTable {
       int end = Math.min(codes.length, from + Batches.ROWS);
       for (int row = from; row < end && values.totalBytes() < Batches.BYTES; ) {
         int step = Math.min(STEP_ROWS, end - row);
-        used.findRanks(codes, row, step, ranks);
+        order.findRanks(codes, row, step, ranks);
         locate(step);
         for (int i = 0; i < step && values.totalBytes() < Batches.BYTES; i++) {
           add(codes[row++], i);

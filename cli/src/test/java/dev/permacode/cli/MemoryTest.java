@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,34 @@ final class MemoryTest extends Workbench {
     for (String file : List.of("a.txt", "b.txt")) {
       assertThat(folder.resolve("in-waves/" + file)).hasSameBinaryContentAs(folder.resolve(file));
       assertThat(folder.resolve("in-batches/" + file)).hasSameBinaryContentAs(folder.resolve(file));
+    }
+  }
+
+  /** Shuffled codes, mostly imported, whose values take several waves in the least memory. */
+  @Test
+  void importedValuesAreDecodedInRowOrder() throws Exception {
+    int imported = 200_000;
+    List<String> values =
+        IntStream.range(0, imported + 30_000)
+            .mapToObj(id -> "visitor/".repeat(7) + (100_000 + id))
+            .toList();
+    Stream<String> pairs =
+        IntStream.range(0, imported).mapToObj(id -> values.get(id) + "," + (id + 1));
+    run("import", write("old.csv", Stream.concat(Stream.of("value,code"), pairs).toList()))
+        .succeeded();
+    run("resume").succeeded();
+    List<String> rows =
+        new Random(1)
+            .ints(500_000, 0, values.size())
+            .mapToObj(id -> id % 50 == 0 ? "" : values.get(id))
+            .toList();
+    run("load", write("a.txt", rows), "--out", "codes").succeeded();
+
+    run("decode", "codes", "--out", "at-once").succeeded();
+    run("decode", "codes", "--out", "in-waves", LEAST).succeeded();
+
+    for (String back : List.of("at-once/a.txt", "in-waves/a.txt")) {
+      assertThat(folder.resolve(back)).hasSameBinaryContentAs(folder.resolve("a.txt"));
     }
   }
 

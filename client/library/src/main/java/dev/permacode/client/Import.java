@@ -250,10 +250,7 @@ public final class Import implements AutoCloseable {
             .withReading(reading)
             .withMaxNew(pairs.plan.count());
     try (Load load = new Load(shardMap, lookups, options)) {
-      Sender sender = new Sender(pairs);
-      // Now, or the nodes would be asked to stage for as long as the sending takes.
-      sender.deliver(List.of(), load.ticket());
-      return load.commit(sender).version();
+      return load.commit(new Sender(pairs)).version();
     }
   }
 

@@ -11,7 +11,6 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -88,8 +87,7 @@ public final class Sorted {
       }
       pieces.get(pieces.size() - 1).last = true;
     }
-    // Across the shards, so that all nodes work at once.
-    pieces.sort(Comparator.comparingInt(piece -> piece.number));
+
     this.plan = new ImportPlan(base, size, blocks.count(), digest, lastListed.build().toArray());
   }
 
@@ -111,22 +109,42 @@ public final class Sorted {
 
   /** Sends the pieces that are not where this routing wants them. Returns whether any were. */
   public boolean sendAstray(Router router, long attempt, Routing routing) {
+    List<Piece> astray =
+        pieces.stream()
+            .filter(
+                piece ->
+                    !new Delivery(attempt, Router.Route.to(routing.serverOf(piece.shard), routing))
+                        .equals(piece.delivery))
+            .toList();
+    List<List<List<Piece>>> byServer =
+        router.choice.byServer(astray, routing).values().stream().map(Sorted::inFrames).toList();
+    // All nodes work at once. Each gets one shard after another, and stages it during the next.
     List<List<Piece>> frames = new ArrayList<>();
-    long weight = FRAME_BYTES;
-    for (Piece piece : pieces) {
-      if (!new Delivery(attempt, Router.Route.to(routing.serverOf(piece.shard), routing))
-          .equals(piece.delivery)) {
-        if (weight >= FRAME_BYTES) {
-          frames.add(new ArrayList<>());
-          weight = 0;
+    int most = byServer.stream().mapToInt(List::size).max().orElse(0);
+    for (int turn = 0; turn < most; turn++) {
+      for (List<List<Piece>> own : byServer) {
+        if (turn < own.size()) {
+          frames.add(own.get(turn));
         }
-        frames.get(frames.size() - 1).add(piece);
-        weight += piece.weight();
       }
     }
     workspace.parallel(
         frames.size(), i -> router.deliver(frames.get(i), some -> offer(some, attempt)));
     return !frames.isEmpty();
+  }
+
+  private static List<List<Piece>> inFrames(List<Piece> pieces) {
+    List<List<Piece>> frames = new ArrayList<>();
+    long weight = FRAME_BYTES;
+    for (Piece piece : pieces) {
+      if (weight >= FRAME_BYTES) {
+        frames.add(new ArrayList<>());
+        weight = 0;
+      }
+      frames.get(frames.size() - 1).add(piece);
+      weight += piece.weight();
+    }
+    return frames;
   }
 
   private Router.Shipment<Piece> offer(List<Piece> some, long attempt) {

@@ -187,8 +187,7 @@ public final class Lookups {
   }
 
   Strings decodeAt(Lineage version, long[] codes, long[] positions, AnswerLimit allowance) {
-    Distinct wanted =
-        new Distinct(codes, codes.length, IN_ORDER);
+    Distinct wanted = new Distinct(codes, codes.length, IN_ORDER);
     return decode(version, codes, 0, codes.length, wanted, positions, allowance);
   }
 

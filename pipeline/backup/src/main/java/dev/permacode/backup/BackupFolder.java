@@ -167,15 +167,14 @@ final class BackupFolder {
     access(() -> folder.resolve(LABEL).create(READERS, new byte[0]));
   }
 
-  /** Other processes may have written the parts, and others beside them. */
-  BackupFolder listedAgainWith(List<BackupManifest.Part> parts) {
+  /** Other processes may have written the parts. */
+  void requireWritten(List<BackupManifest.Part> parts) {
     BackupFolder now = new BackupFolder(folder);
     if (!parts.stream().allMatch(part -> now.names.contains(part.name()))) {
       throw PermacodeException.unavailable(
           folder
               + " lacks files that were just written. Any workers must see the same folder as the command, and no other backup may write to it.");
     }
-    return now;
   }
 
   Location location() {
@@ -201,6 +200,24 @@ final class BackupFolder {
               return created;
             });
     return isNew || Arrays.equals(frame, Frame.encode(BackupManifest.class, manifest(run)));
+  }
+
+  /**
+   * Deletes what a run leaves that can never be part of the backup. Until some manifest has the
+   * run's number or a later one that is nothing, since the run's own may still be on its way.
+   */
+  void tidyAfter(int run) {
+    BackupFolder now = new BackupFolder(folder);
+    int lastRun = now.lastRun();
+    if (lastRun < run) {
+      return;
+    }
+    BackupManifest last = manifest(lastRun);
+    if (run < lastRun && run >= last.firstRun()) {
+      now.deleteLeftovers(run, manifest(run));
+    } else {
+      now.deleteLeftovers(lastRun, last);
+    }
   }
 
   /** Deletes the runs that it has replaced, and what other tries at it have left. */

@@ -118,6 +118,22 @@ public final class BackupRun {
 
   private void write(Optional<BackupManifest> last, Records records, Head head, Watcher watcher) {
     folder.claim();
+    // A run that stalled may have written values that were erased meanwhile.
+    try {
+      writeFiles(last, records, head, watcher);
+    } catch (RuntimeException failure) {
+      try {
+        folder.tidyAfter(run);
+      } catch (PermacodeException alsoFailed) {
+        failure.addSuppressed(alsoFailed);
+      }
+      throw failure;
+    }
+    folder.tidyAfter(run);
+  }
+
+  private void writeFiles(
+      Optional<BackupManifest> last, Records records, Head head, Watcher watcher) {
     List<VersionRecord> versions = records.versions();
     long[] digests = last.map(BackupManifest::shardDigests).orElse(new long[spec.shards()]);
     List<Carrier.Addition> additions = additionsOf(versions, digests);
@@ -130,7 +146,7 @@ public final class BackupRun {
             .flatMap(it -> it.blocks().stream())
             .mapToLong(BackupManifest.Block::length)
             .sum();
-    BackupFolder written = folder.listedAgainWith(parts);
+    folder.requireWritten(parts);
     long partsDigest =
         last.map(BackupManifest::partsDigest).orElse(0L)
             + BackupFolder.digestOf(parts.stream().map(BackupManifest.Part::name).toList());
@@ -148,7 +164,6 @@ public final class BackupRun {
       throw new PermacodeException(
           Kind.EXISTS, "Another backup to " + folder + " has just finished. Run this again.");
     }
-    written.deleteLeftovers(run, manifest);
   }
 
   /** Takes each shard's digest from its parent's to its own. */

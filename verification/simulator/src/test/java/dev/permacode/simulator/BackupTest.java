@@ -10,6 +10,7 @@ import dev.permacode.backup.Watcher;
 import dev.permacode.client.Loaded;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.strings.Codes;
@@ -20,12 +21,14 @@ import dev.permacode.simulator.world.Drive;
 import dev.permacode.store.LocalFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,56 @@ class BackupTest extends ScriptedCluster {
       scene.awaitStatus(status -> status.problems().isEmpty());
     }
     assertThat(codes).hasSizeBetween(30, 15 * 90 - 30);
+  }
+
+  /** Stalls a run before it writes, and checks that it leaves the folder as its rivals did. */
+  private CompletableFuture<Summary> backUpOvertakenBy(Consumer<Permacode> rivals) {
+    List<String> theirs = new ArrayList<>();
+    Function<Permacode, Summary> stalled =
+        client ->
+            BackupRun.backUp(
+                client,
+                IDS,
+                new LocalFile(folder),
+                (_, _) -> {
+                  rivals.accept(client);
+                  theirs.addAll(List.of(folder.toFile().list()));
+                });
+    CompletableFuture<Summary> outcome = scene.finish(scene.new Client().start(stalled));
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrderElementsOf(theirs);
+    return outcome;
+  }
+
+  private void eraseAndBackUp(Permacode client, String value) {
+    Snapshot latest = client.dictionary(IDS).latest();
+    latest.erase(latest.find(Strings.of(List.of(value))));
+    backUp(client);
+  }
+
+  @Test
+  void anOvertakenRunLeavesNoFiles() {
+    load(IDS, "apple");
+    assertThat(backUpOvertakenBy(it -> eraseAndBackUp(it, "apple"))).isCompletedExceptionally();
+
+    load(IDS, "banana");
+    Consumer<Permacode> twoThatAdd =
+        it -> {
+          backUp(it);
+          load(it, IDS, "cherry");
+          backUp(it);
+        };
+    assertThat(backUpOvertakenBy(twoThatAdd)).isCompletedExceptionally();
+
+    // The second rival deletes the first's manifest, which frees the stalled run's number.
+    load(IDS, "date");
+    Consumer<Permacode> oneThatAddsAndOneThatReplaces =
+        it -> {
+          backUp(it);
+          eraseAndBackUp(it, "date");
+        };
+    assertThat(backUpOvertakenBy(oneThatAddsAndOneThatReplaces)).isCompleted();
+    call(it -> it.drop(IDS));
+    assertThat(call(this::restoreNewest).size()).isEqualTo(4);
   }
 
   @Test

@@ -25,11 +25,12 @@ public final class Activity {
     return scheduler.since(notedNanos).compareTo(QUIET_AFTER) >= 0;
   }
 
-  /** Always in the first second after a change, and then after 2, 4, 8, 16 and 32. */
+  /** In the first round after a change, and then after 1, 2, 4, 8, 16 and 32 seconds. */
   boolean wantsAVisit(long lastRoundNanos, long nowNanos) {
-    long then = (lastRoundNanos - notedNanos) / SECOND_NANOS;
-    long now = (nowNanos - notedNanos) / SECOND_NANOS;
-    return Math.min(then, now) < 1
-        || (then < LAST_VISIT_SECONDS && now >= 2 * Long.highestOneBit(then));
+    long noted = notedNanos;
+    long then = (lastRoundNanos - noted) / SECOND_NANOS;
+    long now = (nowNanos - noted) / SECOND_NANOS;
+    return noted - lastRoundNanos >= 0
+        || (then < LAST_VISIT_SECONDS && Long.highestOneBit(now) != Long.highestOneBit(then));
   }
 }

@@ -177,7 +177,8 @@ public final class Compaction {
    */
   private static List<MergePolicy.Candidate<PackFile>> choose(
       List<Chain> chains, List<MergePolicy.Candidate<PackFile>> files, long room) {
-    Set<PackFile> rebased = withRebases(chains);
+    Set<PackFile> rebased =
+        files.stream().anyMatch(MergePolicy::isFull) ? withRebases(chains) : Set.of();
     return files.stream()
         .filter(file -> file.liveBytes() <= room)
         .filter(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -346,9 +347,21 @@ public final class ShardHolding {
     staged.values().removeIf(each -> each.slab().filter(slab -> slab.file() == file).isPresent());
   }
 
-  synchronized Stream<Slab> slabs() {
-    return Stream.concat(
-        committed().stream().map(Link::slab),
-        List.copyOf(staged.values()).stream().flatMap(segment -> segment.slab().stream()));
+  Stream<Slab> slabs() {
+    Stream.Builder<Slab> all = Stream.builder();
+    forEachSlab(all);
+    return all.build();
+  }
+
+  synchronized void forEachSlab(Consumer<Slab> each) {
+    for (Link link : chain.links()) {
+      each.accept(link.slab());
+    }
+    for (Link spare : spares) {
+      each.accept(spare.slab());
+    }
+    for (StagedSegment segment : staged.values()) {
+      segment.slab().ifPresent(each);
+    }
   }
 }

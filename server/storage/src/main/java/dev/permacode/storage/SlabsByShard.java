@@ -58,7 +58,9 @@ final class SlabsByShard {
   }
 
   List<Slab> inUse() {
-    return shards.values().stream().flatMap(ShardHolding::slabs).toList();
+    List<Slab> all = new ArrayList<>();
+    shards.values().forEach(shard -> shard.forEachSlab(all::add));
+    return all;
   }
 
   private Collection<List<Slab>> placedByStart(List<Slab> found) {

@@ -57,7 +57,8 @@ public final class Outage extends Scenario {
                 took.with("ready_s", Meter.secondsSince(start));
                 small.loadMore();
               });
-      report.add("outage", took.with("loaded_s", Meter.secondsSince(start)));
+      took.with("loaded_s", Meter.secondsSince(start));
+      report.add("outage", took.with("healthy_loads_s", small.firstLoadsSeconds));
       lab.check(hour, load);
       return "seen after %s s, and every dictionary had taken a load after %s"
           .formatted(show(took.get("seen_s")), show(took.get("loaded_s")));

@@ -2,6 +2,7 @@ package dev.permacode.bench.scenario;
 
 import dev.permacode.bench.BenchException;
 import dev.permacode.bench.Parallel;
+import dev.permacode.bench.lab.Meter;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Strings;
@@ -16,13 +17,16 @@ final class SmallDictionaries {
   private static final int STRINGS = 1000;
   private static final int CLIENTS = 8;
 
+  final double firstLoadsSeconds;
   private final List<Dictionary> all;
   private final long[][] codes;
 
   SmallDictionaries(Permacode client, int count) throws IOException {
     all = IntStream.rangeClosed(1, count).mapToObj(i -> client.create("small_" + i)).toList();
     codes = new long[count][];
+    long start = System.nanoTime();
     Parallel.run(count, CLIENTS, i -> codes[i] = load(i, STRINGS));
+    firstLoadsSeconds = Meter.secondsSince(start);
   }
 
   /** Doubles each, and checks that its old codes stand and the new ones follow them. */

@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -194,9 +193,11 @@ final class Mover {
   }
 
   private static int copies(Layout layout, Layout target) {
-    return IntStream.range(0, layout.spec().shards())
-        .map(shard -> (int) MovePlan.lacking(layout, target, shard).count())
-        .sum();
+    int copies = 0;
+    for (int slot = 0; slot < target.holders().length; slot++) {
+      copies += layout.holds(target.holders()[slot], slot / layout.spec().replicas()) ? 0 : 1;
+    }
+    return copies;
   }
 
   /** The moves that are still wanted, and whose new node says that it has all but caught up. */

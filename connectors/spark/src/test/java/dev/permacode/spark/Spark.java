@@ -15,6 +15,10 @@ final class Spark implements AutoCloseable {
   /** Spark starts a speculative task only on another host, so each worker has its own address. */
   private static final List<String> WORKERS = List.of("127.0.0.1", "127.0.0.2");
 
+  /** With so few rows, the optimising compiler would take a third of the time, for nothing. */
+  static final String FOR_SHORT_RUNS =
+      "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:MetaspaceSize=512m";
+
   private final Cli sparkClass;
   private final List<Cli.Running> daemons = new ArrayList<>();
   private String master = "local[3,4]";
@@ -22,6 +26,7 @@ final class Spark implements AutoCloseable {
   Spark(String version, String scala, Cli cli) throws IOException {
     sparkClass =
         cli.with("JAVA_HOME", Jdk.home(17))
+            .with("JAVA_TOOL_OPTIONS", FOR_SHORT_RUNS)
             .with("SPARK_LOCAL_IP", WORKERS.get(0))
             .with("SPARK_LOCAL_DIRS", cli.folder())
             .launchedBy(Cli.CHECKOUT.resolve("bin/spark-class"), version, scala);

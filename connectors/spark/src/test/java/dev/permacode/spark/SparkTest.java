@@ -144,6 +144,7 @@ class SparkTest {
               .with("PERMACODE_CLUSTER", "")
               .with("JAVA_HOME", Jdk.home(17))
               .with("PYSPARK_PYTHON", python)
+              .with("JAVA_TOOL_OPTIONS", Spark.FOR_SHORT_RUNS)
               .with("SPARK_LOCAL_IP", "127.0.0.1");
       List<List<String>> options =
           List.of(

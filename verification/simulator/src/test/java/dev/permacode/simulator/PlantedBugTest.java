@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -33,6 +35,7 @@ class PlantedBugTest {
 
   private static final Pattern SEARCH = Pattern.compile("run ([0-9]+) ([0-9]+) 1");
   private static final CatchingSeeds SEEDS = new CatchingSeeds();
+  private static final Map<Long, Simulation.Outcome> WITHOUT_PLANTS = new ConcurrentSkipListMap<>();
 
   /** A plant that lasted this many seeds is worth more cores and the optimising compiler. */
   private static final int ELUSIVE = 50;
@@ -93,9 +96,12 @@ class PlantedBugTest {
     assertThat(caught).as(output).contains(" fails ");
     if (search.matches()) {
       String seed = caught.split(" ", 3)[1];
-      assertThat(Fork.simulate(Fork.CLASS_PATH, 1, "run", seed, "1"))
+      assertThat(
+              WITHOUT_PLANTS
+                  .computeIfAbsent(Long.valueOf(seed), it -> Simulation.run(it, null))
+                  .violation())
           .as("seed %s without the plant", seed)
-          .contains(", 0 failed");
+          .isNull();
       SEEDS.note(plant, Integer.parseInt(seed));
     }
   }

@@ -66,7 +66,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>@${project.basedir}/jvm.flags -XX:+UseParallelGC -Xmx8g</argLine>
+          <argLine>@${project.basedir}/jvm.flags -XX:+UseParallelGC -XX:MaxRAMPercentage=15 -XX:NewRatio=1</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -119,7 +119,9 @@ abstract class MarkChecks extends Checks {
   String command(int status, Object... words) throws Exception {
     List<String> line = new ArrayList<>(List.of(spark.conf().get("spark.checks.launcher")));
     Stream.of(words).map(Object::toString).forEach(line::add);
-    Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
+    ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
+    builder.environment().remove("JAVA_TOOL_OPTIONS");
+    Process process = builder.start();
     String said = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(said).isEqualTo(status);
     return said;

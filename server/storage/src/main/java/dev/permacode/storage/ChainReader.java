@@ -101,6 +101,18 @@ final class ChainReader {
     return to - from;
   }
 
+  /** Whether so many rows in turn are of one shard that they may be read as a stretch. */
+  @SuppressWarnings("ReferenceEquality") // As above.
+  static boolean mayCopyPacked(Chain[] chains) {
+    for (int row = 1, same = 1; row < chains.length; row++) {
+      same = chains[row] == chains[row - 1] ? same + 1 : 1;
+      if (same == NEAR) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Strings that lie close together share the reads of their offsets. */
   private static boolean areScattered(Slab[] slabs, int[] ordinals, int count) {
     int near = 0;

@@ -40,6 +40,13 @@ final class Decoded {
     return isErased != null && IntStream.range(from, to).anyMatch(isErased);
   }
 
+  /** Whether one of the plain strings is neither imported nor erased. */
+  boolean isBare(int index) {
+    boolean labelled =
+        plain.hasLabels() && (plain.isErased(index) || plain.label(index).code() != Codes.NONE);
+    return !labelled && (isErased == null || !isErased.test(packedCount + index));
+  }
+
   /** The block must have no erased string. */
   void add(byte[] block) {
     packPlain();

@@ -157,6 +157,19 @@ public final class Finder {
     return find(parts, size, strings, hashes, _ -> false);
   }
 
+  /** The same for a read, which may well ask about strings that other reads have. */
+  public long[] findForRead(List<Part> parts, long size, OpenBlock strings, long[] hashes) {
+    return holdings
+        .recent()
+        .popular
+        .find(
+            parts,
+            size,
+            strings,
+            hashes,
+            (left, known) -> find(left, size, strings, hashes, known));
+  }
+
   private long[] find(
       List<Part> parts, long size, OpenBlock strings, long[] hashes, FirstSearch.Known known) {
     held.clear();

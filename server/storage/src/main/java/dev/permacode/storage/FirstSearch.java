@@ -90,9 +90,14 @@ final class FirstSearch {
   }
 
   private void wantUnknown(Part part) {
-    int[] keys =
-        IntStream.range(part.from, part.to).filter(key -> codes[key] == Codes.NONE).toArray();
-    lookup.want(hashes, keys, 0, keys.length);
+    int[] keys = new int[part.to - part.from];
+    int count = 0;
+    for (int key = part.from; key < part.to; key++) {
+      if (codes[key] == Codes.NONE) {
+        keys[count++] = key;
+      }
+    }
+    lookup.want(hashes, keys, 0, count);
   }
 
   /** Takes the part's differing keys, which start at {@code from}, and returns their end. */

@@ -59,7 +59,7 @@ final class PackHoldings implements Holdings {
     this.slabs = new SlabsByShard(spec, files, departed);
     this.hash = spec.hash();
     this.secondHash = spec.hash();
-    this.recent = new RecentStrings(cache.pairs(), erased);
+    this.recent = new RecentStrings(cache, erased);
     this.indexes = new Indexes(scheduler, this);
     this.indexUpkeep = new IndexUpkeep(scheduler, this);
     place(placed);
@@ -282,9 +282,11 @@ final class PackHoldings implements Holdings {
 
   @Override
   public List<byte[]> decode(Chain[] chains, int[] shards, long[] codes) {
+    // Taken first, so that it is closed by any erasure that this does not know of.
+    PopularStrings popular = recent.popular;
     Erased known = erased;
     Decoded strings = new Decoded(known.isEmpty() ? null : i -> known.has(shards[i], codes[i]));
-    if (!newFinder().decode(chains, codes, strings)) {
+    if (!popular.decode(chains, codes, strings, newFinder())) {
       throw Chain.notInShard();
     }
     return strings.blocks();
@@ -353,7 +355,7 @@ final class PackHoldings implements Holdings {
   @Override
   public synchronized void forgetRecent() {
     recent.close();
-    recent = closed ? recent : new RecentStrings(cache.pairs(), erased);
+    recent = closed ? recent : new RecentStrings(cache, erased);
   }
 
   Erased erased() {

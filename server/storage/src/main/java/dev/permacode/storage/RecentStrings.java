@@ -6,6 +6,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.PairTable;
 import java.util.Arrays;
 import java.util.Map;
@@ -20,13 +21,16 @@ final class RecentStrings implements AutoCloseable {
   /** A shard's erased codes in rising order, and the digest of their positions. */
   private record ErasedCodes(long digest, long[] codes) {}
 
+  final PopularStrings popular;
+
   private final PairTable table;
   private final PairTable.Owner pairs;
   private final Erased erased;
   private final Map<Integer, ErasedCodes> erasedByShard = new ConcurrentHashMap<>();
 
-  RecentStrings(PairTable table, Erased erased) {
-    this.table = table;
+  RecentStrings(Cache cache, Erased erased) {
+    this.table = cache.pairs();
+    this.popular = new PopularStrings(cache.popular(), this);
     this.pairs = table.newOwner();
     this.erased = erased;
   }
@@ -94,7 +98,11 @@ final class RecentStrings implements AutoCloseable {
     return new Search(hash, strings, hashes);
   }
 
-  private long[] erasedCodes(int shard, Chain chain) {
+  /** In rising order. */
+  long[] erasedCodes(int shard, Chain chain) {
+    if (erased.isEmpty()) {
+      return new long[0];
+    }
     long digest = erased.digest(shard, 0, chain.through().size());
     ErasedCodes known = erasedByShard.getOrDefault(shard, new ErasedCodes(0, new long[0]));
     if (known.digest != digest) {
@@ -116,5 +124,6 @@ final class RecentStrings implements AutoCloseable {
   @Override
   public void close() {
     pairs.close();
+    popular.close();
   }
 }

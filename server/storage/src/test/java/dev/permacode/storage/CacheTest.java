@@ -22,7 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 class CacheTest {
   private static final int CAPACITY = 1024;
 
-  private final MemoryDisk disk = new MemoryDisk((long) CAPACITY * PAGE_BYTES);
+  private static final long PAGES_OF_POPULAR_STRINGS = 2;
+
+  private final MemoryDisk disk =
+      new MemoryDisk((CAPACITY + PAGES_OF_POPULAR_STRINGS) * PAGE_BYTES);
   private final Cache cache = disk.newCache();
 
   private static byte[] noise(int length) {

@@ -50,6 +50,26 @@ final class CachePlants {
               "test CachedPairsTest anErasedStringLeavesThemAndNeverReturns",
               new Edit("storage.RecentStrings", "hashes, allowed,", "hashes, codes,")),
           new Plant(
+              "R4 popular strings are read unchecked",
+              "test PopularStringsTest flippedBitsChangeNoAnswer",
+              new Edit("storage.cache.PopularTable", "&& Bytes.getInt(line, 0) == checksum()", "")),
+          new Plant(
+              "dictionaries share their popular strings",
+              "test PopularStringsTest anotherDictionarySeesNone",
+              new Edit(
+                  "storage.cache.PopularTable",
+                  "Bytes.getInt(line, OWNER_AT) == owner.number &&",
+                  "")),
+          new Plant(
+              "a pinned read sees a later popular string",
+              "test PopularStringsTest anEarlierVersionSeesNone",
+              new Edit("storage.PopularStrings", "code <= size ? code : Codes.NONE", "code")),
+          new Plant(
+              "an erased string becomes popular again",
+              "test PopularStringsTest anErasedStringLeavesAndNeverReturns",
+              new Edit(
+                  "storage.PopularStrings", "&& Arrays.binarySearch(barred, codes[key]) < 0", "")),
+          new Plant(
               "verify reads the cache",
               BYTES,
               new Edit(

@@ -65,7 +65,11 @@ final class Lookups {
       }
       long[] hashes = strings.hashes(hash);
       List<Finder.Part> parts = byShard(hashes, encode.at());
-      long[] codes = finder.find(parts, encode.at().size(), strings, hashes);
+      // Several blocks are pieces of a file.
+      long[] codes =
+          encode.blocks().size() == 1
+              ? finder.findForRead(parts, encode.at().size(), strings, hashes)
+              : finder.find(parts, encode.at().size(), strings, hashes);
       confirmMisses(finder, encode.at(), strings, codes);
       answers.add(PackedCodes.pack(codes));
     }

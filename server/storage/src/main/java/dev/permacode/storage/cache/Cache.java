@@ -38,6 +38,7 @@ public final class Cache {
 
   final PageTable pages;
   private final PairTable pairs;
+  private final PopularTable popular;
   private final List<Ranges> keptForNow = new CopyOnWriteArrayList<>();
   private final LaterReads later = new LaterReads();
   private final Disk disk;
@@ -53,7 +54,8 @@ public final class Cache {
     this.disk = disk;
     this.searches = scheduler.parallelism() + 1;
     Memory memory = disk.newCacheMemory(bytes);
-    this.pages = new PageTable(memory);
+    this.popular = new PopularTable(memory);
+    this.pages = new PageTable(memory, popular.start());
     this.pairs = new PairTable(memory);
     int depth = Math.clamp(pages.capacity() / PAGES_PER_READER, LEAST_DEPTH, MOST_DEPTH);
     this.queue = new DiskQueue(scheduler, depth);
@@ -65,6 +67,10 @@ public final class Cache {
 
   public PairTable pairs() {
     return pairs;
+  }
+
+  public PopularTable popular() {
+    return popular;
   }
 
   public Disk disk() {

@@ -36,9 +36,10 @@ final class PageTable {
   /** How often each frame has lost its page. */
   private final AtomicIntegerArray evictions;
 
-  PageTable(Memory memory) {
+  /** Uses the first so many bytes. */
+  PageTable(Memory memory, long bytes) {
     this.memory = memory;
-    this.capacity = (int) Math.min(MAX_FRAMES, memory.size() / PAGE_BYTES);
+    this.capacity = (int) Math.min(MAX_FRAMES, bytes / PAGE_BYTES);
     this.order = new EvictionOrder(capacity);
     this.buckets = new AtomicIntegerArray(Integer.highestOneBit(3 * capacity + 1));
     this.nextInChain = new AtomicIntegerArray(capacity + 1);

@@ -1,6 +1,7 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Priorities;
 import dev.permacode.cli.support.Size;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.PortSecurity;
@@ -122,7 +123,8 @@ final class NodeCommand implements Callable<Integer> {
                 folder,
                 rack == null ? options : options.withRack(rack),
                 security,
-                witness.open(folder, security.resolve(options.address()), seeds.getFirst()));
+                witness.open(folder, security.resolve(options.address()), seeds.getFirst()),
+                Priorities.schedulerOfANode());
         var _ = http == null ? null : Monitor.start(http, names, security, process.node())) {
       // As wrong usage, which no supervisor should retry: a copy would wait for the original's
       // place.

@@ -51,9 +51,18 @@ public final class NodeProcess implements AutoCloseable {
   /** Starts a node that keeps all of its state in the folder, and returns once it listens. */
   public static NodeProcess start(
       Path folder, NodeOptions options, PortSecurity security, Witness witness) {
+    return start(folder, options, security, witness, new SystemScheduler());
+  }
+
+  public static NodeProcess start(
+      Path folder,
+      NodeOptions options,
+      PortSecurity security,
+      Witness witness,
+      Scheduler scheduler) {
     NodeProcess process = new NodeProcess();
     try {
-      process.open(folder.toAbsolutePath(), options, security, witness);
+      process.open(folder.toAbsolutePath(), options, security, witness, scheduler);
       return process;
     } catch (IOException e) {
       process.close();
@@ -65,7 +74,8 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  private void open(Path folder, NodeOptions options, PortSecurity security, Witness witness)
+  private void open(
+      Path folder, NodeOptions options, PortSecurity security, Witness witness, Scheduler scheduler)
       throws IOException {
     Path data = createDurably(folder.resolve("data"));
     Disk disk =
@@ -78,7 +88,7 @@ public final class NodeProcess implements AutoCloseable {
     if (lock.tryLock() == null) {
       throw PermacodeException.invalid("Another node is using " + folder + ".");
     }
-    Scheduler scheduler = new SystemScheduler();
+
     int networkThreads =
         Math.clamp(options.memoryBytes() >> 28, 1, Math.ceilDiv(scheduler.parallelism(), 4));
     NettyTransport transport =

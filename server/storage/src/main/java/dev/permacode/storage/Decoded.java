@@ -1,5 +1,6 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;

@@ -25,9 +25,8 @@ public final class Shapes {
   /** Most blocks have the same few tables, which are slow to parse and would fill the heap. */
   private static final Map<ByteBuffer, Shapes> PARSED = new ConcurrentHashMap<>();
 
-  /** Each of a load's writers has a table or two. One takes up to 10 KB. */
-  private static final int MAX_PARSED =
-      (int) Math.max(256, Math.min(2048, Runtime.getRuntime().maxMemory() >> 19));
+  /** Each of a load's writers has a table or two. One takes about 10 KB. */
+  private static final int MAX_PARSED = 512;
 
   final Shape[] shapes;
 

@@ -74,7 +74,9 @@ class PopularStringsTest {
 
   @Test
   void anEarlierVersionSeesNone() {
-    assertThat(find(popular.version, load(Cluster.DICTIONARY).values)).containsOnly(Codes.NONE);
+    for (String later : load(Cluster.DICTIONARY).values) {
+      assertThat(find(popular.version, List.of(later))).containsExactly(Codes.NONE);
+    }
   }
 
   @Test

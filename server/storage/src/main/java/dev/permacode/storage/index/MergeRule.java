@@ -30,7 +30,7 @@ public final class MergeRule {
   private static final int ENTRIES_PER_KEY = 8;
 
   /** More keys than this in one search share the pages of small runs. */
-  private static final int MOST_SCATTERED = 128;
+  private static final int MOST_SCATTERED = 512;
 
   /** A further run then costs so many keys as much as it costs a lone one. */
   private static final int DENSE_PER_SCATTERED = 128;
@@ -39,7 +39,7 @@ public final class MergeRule {
 
   /** How much a search for so many keys would gain by a merge, in keys that each read a page. */
   public static int asScatteredKeys(int keys) {
-    return Math.max(Math.min(keys, MOST_SCATTERED), keys / DENSE_PER_SCATTERED);
+    return keys <= MOST_SCATTERED ? keys : keys / DENSE_PER_SCATTERED;
   }
 
   /**

@@ -193,16 +193,20 @@ public final class Packer {
     return block;
   }
 
-  /** Keys that are neighbours already go in one copy. */
   private int copyGroup(int first, byte[] block, int start) {
+    byte[] bytes = keys.bytes();
+    int[] starts = keys.offsets();
     int at = start;
-    for (int i = first, end = Math.min(to, first + PackedBlock.GROUP); i < end; ) {
-      int source = keys.start(chosen[i++]);
-      while (i < end && chosen[i] == chosen[i - 1] + 1) {
-        i++;
+    for (int i = first, end = Math.min(to, first + PackedBlock.GROUP); i < end; i++) {
+      int source = starts[chosen[i]];
+      int length = starts[chosen[i] + 1] - source;
+      // As much for each, since the processor could not predict a key's length.
+      boolean hasRoom = at <= block.length - PackedBlock.PADDING - Strings.SLACK;
+      if (hasRoom && length <= Strings.SLACK) {
+        System.arraycopy(bytes, source, block, at, Strings.SLACK);
+      } else {
+        System.arraycopy(bytes, source, block, at, length);
       }
-      int length = keys.start(chosen[i - 1] + 1) - source;
-      Bytes.copy(keys.bytes(), source, block, at, length);
       at += length;
     }
     return at;

@@ -26,7 +26,7 @@ final class Lookup {
   private static final int NEAR_RANKS = 32;
 
   /** That distance is judged over so many strings, if they have it on average. */
-  private static final int NEIGHBOURS = 8;
+  private static final int NEIGHBOURS = 32;
 
   /** The wanted {@code from} to {@code to}, which are at least one, and where to look for them. */
   record Probe(Ranks ranks, Run run, int from, int to) {}

@@ -24,6 +24,14 @@ final class VectorSnappy {
   private static final int MARGIN = VectorTags.LONGEST_TAG + LONGEST_COPY;
 
   private static final int MOVE = 32;
+
+  /**
+   * Unless it is told a move's class, the compiler may go by a profile that the wider vectors
+   * share, and make an object for each move.
+   */
+  private static final Class<? extends ByteVector> MOVED =
+      ByteVector.SPECIES_256.vectorType().asSubclass(ByteVector.class);
+
   private static final int LANES = INTS.length();
   private static final int MOST_TAGS = MOST_BYTES / 2 + 4 * LANES;
 
@@ -164,7 +172,8 @@ final class VectorSnappy {
     for (;
         tag < count && Integer.compareUnsigned(sources[tag], area.length - (MOVE - 1)) < 0;
         tag++) {
-      ByteVector.fromArray(ByteVector.SPECIES_256, area, sources[tag])
+      MOVED
+          .cast(ByteVector.fromArray(ByteVector.SPECIES_256, area, sources[tag]))
           .intoArray(area, targets[tag]);
     }
     return tag;

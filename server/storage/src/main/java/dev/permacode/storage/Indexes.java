@@ -10,7 +10,6 @@ import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.DamagedRun;
 import dev.permacode.storage.index.IndexFile;
 import dev.permacode.storage.index.IndexFileWriter;
-import dev.permacode.storage.index.MergeRule;
 import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunMerge;
 import dev.permacode.storage.index.RunOutput;
@@ -168,7 +167,7 @@ final class Indexes {
 
   /** For a search of so many keys. It first builds any missing runs that are worth their time. */
   View viewFor(ShardHolding shard, Chain chain, long size, int keys) {
-    shard.index.searchedKeys.addAndGet(MergeRule.asScatteredKeys(keys));
+
     View view = shard.index.view(spec, chain);
     long missing = view.covered() == view.ranks().count() ? 0 : view.unindexed(size);
     if (missing == 0 || !isWorthIndexing(shard.index, view, missing, keys)) {

@@ -23,23 +23,29 @@ public final class MergeRule {
 
   public static final int LARGE = 1 << 22;
 
-  /**
-   * A shard is <em>quiet</em> if a merge has more entries than this for each key searched for. It
-   * is then merged a quarter as often.
-   */
+  /** Merging so many entries takes as long as probing one more run for a scattered key. */
   private static final int ENTRIES_PER_KEY = 8;
 
-  /** More keys than this in one search share the pages of small runs. */
-  private static final int MOST_SCATTERED = 512;
-
-  /** A further run then costs so many keys as much as it costs a lone one. */
+  /** Keys that share their pages go through so many keys or entries in that time. */
   private static final int DENSE_PER_SCATTERED = 128;
+
+  /** A shard whose searches would gain little is merged up to so many times less often. */
+  private static final int MOST_DELAY = 4;
 
   private MergeRule() {}
 
-  /** How much a search for so many keys would gain by a merge, in keys that each read a page. */
-  public static int asScatteredKeys(int keys) {
-    return keys <= MOST_SCATTERED ? keys : keys / DENSE_PER_SCATTERED;
+  /**
+   * What each further run costs a search, in keys that each read a page of their own.
+   *
+   * @param span from the keys' lowest fingerprint to their highest
+   */
+  public static long asScatteredKeys(List<Run> runs, int keys, long span) {
+    if (runs.size() < 2) {
+      return 0;
+    }
+    long usualRun = (runs.getLast().endRank() - runs.getFirst().endRank()) / (runs.size() - 1);
+    long entries = (usualRun * span) >>> Integer.SIZE;
+    return Math.min(keys, 1 + Math.max(keys, entries) / DENSE_PER_SCATTERED);
   }
 
   /**
@@ -57,9 +63,9 @@ public final class MergeRule {
     return List.of();
   }
 
-  private static double ratioOf(Run run, boolean quiet) {
+  private static double ratioOf(Run run, double delay) {
     double spread = 1 + (Digests.mix(run.digest()) >>> 54) / 512.0;
-    return spread * (run.count() < SMALL || run.count() >= LARGE ? 0.3 : quiet ? 8 : 2);
+    return spread * (run.count() < SMALL || run.count() >= LARGE ? 0.3 : 2 * delay);
   }
 
   private static List<Run> fitting(List<Run> runs) {
@@ -75,7 +81,8 @@ public final class MergeRule {
 
   private static boolean isDue(List<Run> runs, long searchedKeys) {
     long later = runs.stream().skip(1).mapToLong(Run::count).sum();
-    boolean quiet = later / ENTRIES_PER_KEY > searchedKeys;
-    return later + FEW_ENTRIES >= ratioOf(runs.getFirst(), quiet) * runs.getFirst().count();
+    double delay =
+        Math.clamp((double) later / ENTRIES_PER_KEY / (searchedKeys + 1.0), 1, MOST_DELAY);
+    return later + FEW_ENTRIES >= ratioOf(runs.getFirst(), delay) * runs.getFirst().count();
   }
 }

@@ -8,6 +8,7 @@ import dev.permacode.core.wire.Tag;
  *
  * @param lowBits how many bits of each fingerprint are stored as they are
  * @param sum a digest of its entries and its outline, made from the strings
+ * @param tagged whether its pages have the larger form that is quicker to probe
  */
 public record StoredRun(
     @Tag(1) int shard,
@@ -21,7 +22,8 @@ public record StoredRun(
     @Tag(9) int pages,
     @Tag(10) int outlineBytes,
     @Tag(11) long salt,
-    @Tag(12) long sum) {
+    @Tag(12) long sum,
+    @Tag(13) boolean tagged) {
 
   /** What an entry leads to. */
   public enum Target {

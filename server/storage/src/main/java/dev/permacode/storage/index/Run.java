@@ -58,7 +58,8 @@ public final class Run {
         + header.valueBits()
         + header.pages()
         + (isExact() ? 1 : 0)
-        + (isInPlace() ? 1 : 0);
+        + (isInPlace() ? 1 : 0)
+        + (isTagged() ? 1 : 0);
   }
 
   /** Throws if what says how to read it has changed. */
@@ -98,7 +99,7 @@ public final class Run {
   }
 
   boolean isTagged() {
-    return TaggedPage.isFor(header.target(), header.count());
+    return header.tagged();
   }
 
   boolean isInPlace() {

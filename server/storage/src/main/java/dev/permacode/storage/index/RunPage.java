@@ -16,7 +16,7 @@ import dev.permacode.core.Digests;
  * checksum  the page's last 4 bytes
  * </pre>
  *
- * A page's highest fingerprint is the next one's lowest, so a page proves a miss by itself. Most
+ * A page's highest fingerprint is the next one's lowest, so a page proves a miss by itself. Large
  * runs that name ranks have {@link TaggedPage}s.
  */
 final class RunPage {

@@ -68,7 +68,8 @@ public final class RunScan {
             its.pages(),
             its.outlineBytes(),
             its.salt(),
-            sum));
+            sum,
+            its.tagged()));
   }
 
   private static Outline copyPages(Run run, RunOutput output, LongConsumer pace) {

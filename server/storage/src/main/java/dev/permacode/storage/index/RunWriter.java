@@ -166,6 +166,7 @@ final class RunWriter {
             pages,
             bytes.length,
             salt,
-            entrySum + tables.sum()));
+            entrySum + tables.sum(),
+            tagged));
   }
 }

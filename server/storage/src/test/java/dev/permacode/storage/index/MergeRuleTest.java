@@ -25,7 +25,8 @@ class MergeRuleTest {
             1,
             0,
             0,
-            0),
+            0,
+            false),
         new byte[0]);
   }
 

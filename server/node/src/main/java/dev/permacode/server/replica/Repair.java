@@ -199,7 +199,7 @@ final class Repair {
   private int threads() {
     int waiting =
         Math.min(Math.max(machine.lookupThreads(), 2 * machine.workers()), MOST_WAITING_THREADS);
-    return Math.max(Math.ceilDiv(machine.workers(), 2), waiting);
+    return Math.max(machine.workers(), waiting);
   }
 
   private void writeFile(List<RepairWriter.Gap> gaps, Permits filling, int threads) {

@@ -61,6 +61,9 @@ The nodes could write a backup only if an admin's credential could make them wri
 - For a restore the command still hears each node's wants, and tells a worker where that block lies. Giving each worker some nodes would have had all of them read every manifest. A block that a worker fails to deliver, the command delivers.
 - Only an admin with no limits may ask, since the worker reads as a node. It writes only where the command has left a backup's label.
 
+Backups by the nodes were weighed again later, and again not built. The stream would be thin, but a node would need `--backup-root`, the S3 libraries and the store's keys, and a second way to hand out shards and retry them.
+A worker beside each node gives the same parallel links, and keeps the process that holds the only copies away from users' folders.
+
 It has run only in tests on one machine, with a folder and with MinIO, and was not timed.
 
 ## Wrong guesses

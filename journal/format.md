@@ -145,6 +145,11 @@ A load each second leaves a shard 604,801 segments in a week, at 24 bytes of hea
 
 The times are of one thread on a busy machine. Hourly loads reach 4,096 segments in one slab only after half a year.
 
+## Storage's front
+
+`Holdings` is the only way to a dictionary's files. It hands out what a node then works with: a `ShardHolding`, a `Chain`, a `Finder`, a `StagingFile`. Folding those into the one interface would have made it eighty methods long.
+`ArchitectureTest` lets the node use only what the public methods reachable from `Holdings` name, and three classes for its folder. Pack files, slabs, runs and labels are behind that. About as many of the node's files import something of storage as before.
+
 ## Earlier layouts
 
 Frames of versions 2 and 3 hold today's records, with [fewer tags](../protocol/records/src/test/resources/). Both formats label `voters` `PCVOTER2`.

@@ -15,6 +15,7 @@ from ._errors import Refused
 from ._frames import MARK, frame_of, mark_key
 
 Table = TypeVar("Table")
+_MOST_STREAMS = 4
 
 
 @dataclass(frozen=True)
@@ -154,7 +155,7 @@ def _with_answer(table: Table, name: str, answer: pa.Table) -> Table:
 
 
 class Gateway:
-    """A connection, which threads may share."""
+    """A few connections, which threads may share."""
 
     def __init__(self, caller: Caller) -> None:
         self._caller = caller
@@ -163,7 +164,8 @@ class Gateway:
         return Dictionary(self._caller, name)
 
     def close(self) -> None:
-        self._caller.client.close()
+        for client in self._caller.clients:
+            client.close()
 
     def __enter__(self) -> Self:
         return self
@@ -177,14 +179,20 @@ def connect(
     *,
     credential: str | os.PathLike[str] | None = None,
     retry_seconds: float = 60,
+    streams: int = _MOST_STREAMS,
 ) -> Gateway:
-    """Calls that find the gateway or its cluster away are tried again for `retry_seconds`."""
+    """Calls that find the gateway or its cluster away are tried again for `retry_seconds`.
+
+    A large call is spread over `streams` connections.
+    """
     if (credential is not None) != url.startswith("grpc+tls://"):
         raise ValueError("A credential and an address that starts with grpc+tls:// go together.")
+    if not 1 <= streams <= _MOST_STREAMS:
+        raise ValueError(f"streams must be from 1 to {_MOST_STREAMS}.")
     pem = None if credential is None else Path(credential).read_bytes()
+    tls = {"tls_root_certs": pem, "cert_chain": pem, "private_key": pem}
     # Otherwise gRPC would put all of a process's calls on one connection.
     own_connection = [("grpc.use_local_subchannel_pool", 1)]
-    client = flight.connect(
-        url, generic_options=own_connection, tls_root_certs=pem, cert_chain=pem, private_key=pem
-    )
-    return Gateway(Caller(client, retry_seconds))
+    # Each connects at its first call.
+    clients = [flight.connect(url, generic_options=own_connection, **tls) for _ in range(streams)]
+    return Gateway(Caller(clients, retry_seconds))

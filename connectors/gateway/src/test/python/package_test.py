@@ -1,7 +1,13 @@
-"""The package permacode, against a real gateway and a relay that loses answers."""
+"""The package permacode, against real gateways, and relays that lose answers and connections."""
 
 import os
+import socket
+import socketserver
 import unittest
+from contextlib import suppress
+from itertools import cycle
+from math import inf
+from threading import Thread
 from typing import Any
 
 import flight_caller
@@ -109,6 +115,112 @@ class Package(unittest.TestCase):
             self.assertEqual(patient.load(pa.table({"u": ["eve"]}), "u").version, 2)
         with self.assertRaises(permacode.Unavailable):
             permacode.connect(url, retry_seconds=0.5).dictionary("d").load(table, "u")
+
+
+class Balancer(socketserver.ThreadingTCPServer):
+    """Sends connections to its targets in rotation, and cuts the second after so many bytes."""
+
+    daemon_threads = True
+
+    def __init__(self, urls: list[str], cut_up: float = inf, cut_down: float = inf) -> None:
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.url = f"grpc://127.0.0.1:{self.server_address[1]}"
+        self.targets = enumerate(cycle(int(url.rpartition(":")[2]) for url in urls))
+        self.cuts = (cut_up, cut_down)
+        self.has_cut = False
+        Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, caller: Any, address: Any) -> None:
+        number, port = next(self.targets)
+        up, down = self.cuts if number == 1 else (inf, inf)
+        with socket.create_connection(("127.0.0.1", port)) as gateway:
+            Thread(target=self.copy, args=(gateway, caller, down), daemon=True).start()
+            self.copy(caller, gateway, up)
+
+    def copy(self, source: socket.socket, target: socket.socket, most: float) -> None:
+        with suppress(OSError):
+            while most > 0 and (data := source.recv(1 << 16)):
+                target.sendall(data)
+                most -= len(data)
+            self.has_cut |= most <= 0
+            target.shutdown(socket.SHUT_RDWR)
+
+    def server_close(self) -> None:
+        self.shutdown()
+        super().server_close()
+
+
+class LargeCalls(unittest.TestCase):
+    """Each is spread over four connections, which is more than the gateway's --calls."""
+
+    rows = tuple(None if n % 1009 == 0 else f"user-{n % 50_021:032}" for n in range(300_001))
+    # Unequal chunks, so that the streams get unequal numbers of batches.
+    table = pa.table({"u": pa.chunked_array([rows[:7], [], rows[7:]], pa.string())})
+
+    def setUp(self) -> None:
+        self.name = flight_caller.new_dictionary("--as", "bytes")
+        self.users = self.through(os.environ["FLIGHT"], retry_seconds=0)
+
+    def through(self, url: str, **options: Any) -> permacode.Dictionary:
+        return self.enterContext(permacode.connect(url, **options)).dictionary(self.name)
+
+    def test_answers_ids_and_errors_are_those_of_one_stream(self) -> None:
+        alone = self.through(os.environ["FLIGHT"], streams=1)
+        loaded = self.users.load(self.table, "u", id="hour")
+        self.assertEqual(alone.load(self.table, "u", id="hour"), loaded)
+        wide = self.users.encode(pl.DataFrame({"u": self.rows}), "u")
+        self.assertEqual(wide.to_arrow()["u_code"], loaded.table["u_code"])
+        back = self.users.decode(pa.concat_tables([loaded.table] * 5), "u_code")
+        self.assertEqual(back["u_code_value"], back["u"])
+        with self.assertRaisesRegex(permacode.NotFound, "index 300001"):
+            self.users.encode(pa.table({"u": [*self.rows, "new", *self.rows]}), "u")
+        with self.assertRaisesRegex(permacode.Refused, "Index 300002"):
+            self.users.load(pa.table({"u": [*self.rows, "new", "x" * 70_000, *self.rows]}), "u")
+        self.assertEqual(alone.encode(self.table, "u").version, 1)
+
+    def test_connections_that_reach_two_gateways_give_way_to_one(self) -> None:
+        with Balancer([os.environ["FLIGHT"], os.environ["OTHER_FLIGHT"]]) as balancer:
+            loaded = self.through(balancer.url, retry_seconds=0).load(self.table, "u")
+        self.assertEqual(loaded.table, self.users.encode(self.table, "u").table)
+
+    def test_a_cut_upload_commits_nothing(self) -> None:
+        balancer = self.enterContext(Balancer([os.environ["FLIGHT"]], cut_up=1 << 20))
+        with self.assertRaises((permacode.Unavailable, permacode.OutcomeUnknown)):
+            self.through(balancer.url, retry_seconds=0).load(self.table, "u")
+        self.assertEqual(self.users.load(self.table, "u").version, 1)
+
+    def test_a_cut_answer_is_fetched_again_under_its_id(self) -> None:
+        with Balancer([os.environ["FLIGHT"]], cut_down=100_000) as balancer:
+            loaded = self.through(balancer.url).load(self.table, "u")
+        again = self.users.encode(self.table, "u")
+        self.assertEqual((balancer.has_cut, again.version, again.table), (True, 1, loaded.table))
+
+    def test_a_load_needs_every_stream_whole(self) -> None:
+        client = flight_caller.connect()
+        batch = pa.record_batch({"u": USERS})
+        for second_batches, last_word, complaint in [(1, b"", "commit"), (2, b"commit", "early")]:
+            first = flight_caller.begin(client, op="load", dictionary=self.name, streams=2)
+            ticket = (b"permacode-ticket", bytes(first[1].read_chunk().app_metadata))
+            join = (
+                flight.FlightDescriptor.for_command(""),
+                flight.FlightCallOptions(headers=[ticket]),
+            )
+            second = client.do_exchange(*join)
+            second[1].read_chunk()
+            with self.assertRaisesRegex(KeyError, "that ticket"):
+                client.do_exchange(*join)[1].read_chunk()
+            for writer, count, word in (
+                (second[0], second_batches, last_word),
+                (first[0], 1, b"commit"),
+            ):
+                writer.begin(batch.schema)
+                writer.write_table(pa.Table.from_batches([batch] * count))
+                writer.write_metadata(word)
+                writer.done_writing()
+            for _, reader in first, second:
+                with self.assertRaisesRegex(pa.ArrowInvalid, complaint):
+                    reader.read_all()
+        self.assertEqual(self.users.encode(pa.table(batch), "u", missing="null").version, 0)
 
 
 if __name__ == "__main__":

@@ -9,9 +9,7 @@ import json
 import ssl
 import sys
 import time
-import uuid
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -70,7 +68,9 @@ def by_package(report: dict[str, int]) -> Call:
     sys.path.insert(0, JOB["package"])
     import permacode
 
-    gateway = permacode.connect(JOB["flight"], credential=CREDENTIAL or None)
+    gateway = permacode.connect(
+        JOB["flight"], credential=CREDENTIAL or None, streams=JOB["streams"]
+    )
     dictionary = gateway.dictionary(JOB["dictionary"])
 
     def call(op: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -84,33 +84,9 @@ def by_package(report: dict[str, int]) -> Call:
     return call
 
 
-def by_several_streams(report: dict[str, int]) -> Call:
-    clients = [connect() for _ in range(JOB["streams"])]
-    load_id = uuid.uuid4().hex
-
-    def call(op: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
-        def share(part: int) -> pa.ChunkedArray:
-            start, end = (len(column) * n // len(clients) for n in (part, part + 1))
-            parts = {"id": load_id, "part": part, "parts": len(clients)} if op == "load" else {}
-            answer = exchange(
-                clients[part], column[start:end], op=op, dictionary=JOB["dictionary"], **parts
-            )
-            report.update(
-                {key: int(answer.schema.metadata[key.encode()]) for key in ("version", "size")}
-            )
-            return answer.column(0)
-
-        with ThreadPoolExecutor(len(clients)) as threads:
-            shares = threads.map(share, range(len(clients)))
-            return pa.chunked_array(chunk for answer in shares for chunk in answer.chunks)
-
-    return call
-
-
 def bulk(values: pa.ChunkedArray) -> dict[str, object]:
     report: dict[str, int] = {}
-    call = by_package(report) if JOB["streams"] == 1 else by_several_streams(report)
-    codes, seconds = round_trip(call, values)
+    codes, seconds = round_trip(by_package(report), values)
     codes.to_numpy().astype("<i8").tofile(JOB["codes"])
     return {**report, "seconds": seconds}
 

@@ -14,13 +14,15 @@ import org.junit.jupiter.api.io.TempDir;
 final class PythonPackageTest {
   @Test
   void theWheelPassesItsTests(TestCluster cluster, @TempDir Path folder) throws Exception {
-    try (TestGateway gateway = TestGateway.start(cluster.cli(folder))) {
+    try (TestGateway gateway = TestGateway.start(cluster.cli(folder));
+        TestGateway other = TestGateway.start(cluster.cli(folder))) {
       Cli builder = Cli.in(TestGateway.PYTHON_PACKAGE).launchedBy(gateway.python().program());
       builder.run("-m", "hatchling", "build", "-t", "wheel", "-d", folder).succeeded();
       File[] wheels = folder.toFile().listFiles((_, name) -> name.endsWith(".whl"));
       gateway
           .python()
           .with("PYTHONPATH", wheels[0])
+          .with("OTHER_FLIGHT", other.flightUrl())
           .run(TestGateway.script("package_test.py"))
           .succeeded();
     }

@@ -47,10 +47,8 @@ public final class Gateway extends Scenario {
       description = "Hours for each client, after one to warm up. Default: 3.")
   private int runs = 3;
 
-  @Option(
-      names = "--streams",
-      description = "Flight calls that share each hour. Default: 1, which is the Python package.")
-  private int streams = 1;
+  @Option(names = "--streams", description = "The Python package's connections. Default: 4.")
+  private int streams = 4;
 
   @Option(names = "--small-calls", description = "After each hour. Default: 100.")
   private int smallCalls = 100;

@@ -11,6 +11,7 @@ import dev.permacode.gateway.arrow.ColumnType.Form;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -89,21 +90,52 @@ final class Column {
     if (type.form() != Form.OFFSETS) {
       return 0;
     }
-    int at = into.totalBytes();
+    int count = nextNull(first, first + Math.min(mostRows, rows - first)) - first;
+    if (count == 0) {
+      return 0;
+    }
+    into.reserve(count, 0);
+    int[] ends = into.offsets();
+    int firstEnd = into.count() + 1;
+    copyOffsets(first + 1, ends, firstEnd, count);
     int start = toIntExact(integer(first));
-    long limit = Math.min(buffers[2].limit(), (long) start + mostBytes);
+    int limit = (int) Math.min(buffers[2].limit(), (long) start + mostBytes);
+    int shift = into.totalBytes() - start;
     int end = start;
-    int row = first;
-    for (int last = first + Math.min(mostRows, rows - first); row < last && !isNull(row); row++) {
-      long next = integer(row + 1);
+    int added = 0;
+    for (; added < count; added++) {
+      int next = ends[firstEnd + added];
       if (next < end || next > limit || next - end > Strings.MAX_VALUE_BYTES) {
         break;
       }
-      into.append((int) next - end);
-      end = (int) next;
+      ends[firstEnd + added] = next + shift;
+      end = next;
     }
-    buffers[2].get(start, into.bytes(), at, end - start);
-    return row - first;
+    into.reserve(0, end - start);
+    buffers[2].get(start, into.bytes(), into.totalBytes(), end - start);
+    into.countAdded(added);
+    return added;
+  }
+
+  /** The first null in a range of rows, or else its end. */
+  private int nextNull(int from, int to) {
+    int row = hasNulls ? from : to;
+    while (row < to && !isNull(row)) {
+      row++;
+    }
+    return row;
+  }
+
+  /** One that is out of range stays so. */
+  private void copyOffsets(int first, int[] into, int at, int count) {
+    if (type.width() == Integer.BYTES) {
+      buffers[1].asIntBuffer().get(first, into, at, count);
+      return;
+    }
+    LongBuffer wide = buffers[1].asLongBuffer();
+    for (int i = 0; i < count; i++) {
+      into[at + i] = Math.clamp(wide.get(first + i), -1, Integer.MAX_VALUE);
+    }
   }
 
   void addValue(int row, Strings into) {

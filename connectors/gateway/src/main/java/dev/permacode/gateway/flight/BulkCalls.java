@@ -57,28 +57,32 @@ public final class BulkCalls {
     this.lanes = budget.lanes(scheduler.parallelism());
   }
 
-  void answer(Exchange exchange, Optional<Identity> caller, Gate.Pass turn) {
+  void answer(Streams streams, Optional<Identity> caller, Gate.Pass turn) {
     // Every role may read. Without TLS, whoever is let in may also load.
     Role role = caller.map(Identity::role).orElse(Role.LOAD);
-    Fields fields = new Fields(exchange.command());
+    Fields fields = new Fields(streams.command());
     String op = fields.requiredText("op");
     Runnable call =
         switch (op) {
           case "load" -> {
             role.require(Role.LOAD);
-            yield () -> load(fields.whole(Request.Load::bulk), exchange);
+            yield () -> load(fields.whole(Request.Load::bulk), streams);
           }
           case "get_or_assign" -> {
             role.require(Role.LOAD);
-            yield () -> getOrAssign(fields.whole(Request.Assign::of), exchange, caller, turn);
+            yield () -> getOrAssign(fields.whole(Request.Assign::of), streams, caller, turn);
           }
-          case "encode" -> () -> encode(fields.whole(Request.Encode::of), exchange);
-          case "decode" -> () -> decode(fields.whole(Request.Decode::of), exchange);
+          case "encode" -> () -> encode(fields.whole(Request.Encode::of), streams);
+          case "decode" -> () -> decode(fields.whole(Request.Decode::of), streams);
           default ->
               throw PermacodeException.invalid(
                   "\"op\" must be \"load\", \"get_or_assign\", \"encode\" or \"decode\".");
         };
     fields.within(caller.map(Identity::limits).orElse(Limits.NONE), op);
+    // Calls of a few rows give up their turn, which alone limits the further streams.
+    if (!op.equals("get_or_assign")) {
+      fields.smallNumber("streams").ifPresent(count -> streams.widenTo(count, caller));
+    }
     meter.measure(
         "flight_" + op,
         () -> {
@@ -87,33 +91,35 @@ public final class BulkCalls {
         });
   }
 
-  private void load(Request.Load request, Exchange exchange) {
+  private void load(Request.Load request, Streams streams) {
     try (Load load = dictionaries.named(request.dictionary()).begin(request.options())) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       try {
-        rows.read(column(exchange, BulkCalls::refuseCodes), load::newStream);
+        rows.read(column(streams, BulkCalls::refuseCodes), load::newStream);
       } catch (PermacodeException failure) {
         if (failure.kind() == PermacodeException.Kind.INVALID) {
           load.refuse(failure.getMessage());
         }
         throw failure;
       }
-      exchange.checkCommitAsked();
+      streams.checkCommitAsked();
       LoadResult result = load.commit();
-      exchange.send(ColumnWriter.codeSchema(result.mark(), dictionaries.report(request, result)));
+      streams.sendSchema(
+          ColumnWriter.codeSchema(result.mark(), dictionaries.report(request, result)));
       if (request.options().wantCodes()) {
-        rows.sendCodes(exchange::send);
+        rows.sendCodes(streams::sendBatch);
       }
     }
   }
 
   private void getOrAssign(
-      Request.Assign request, Exchange exchange, Optional<Identity> caller, Gate.Pass turn) {
-    Strings values = readFew(column(exchange, BulkCalls::refuseCodes));
-    exchange.checkCommitAsked();
+      Request.Assign request, Streams streams, Optional<Identity> caller, Gate.Pass turn) {
+    Strings values = readFew(column(streams, BulkCalls::refuseCodes));
+    streams.checkCommitAsked();
     Assigned assigned = assigners.getOrAssign(caller, request, values, turn);
-    exchange.send(ColumnWriter.codeSchema(assigned.mark(), dictionaries.report(request, assigned)));
-    exchange.send(ColumnWriter.batch(assigned.codes()));
+    streams.sendSchema(
+        ColumnWriter.codeSchema(assigned.mark(), dictionaries.report(request, assigned)));
+    streams.sendBatch(ColumnWriter.batch(assigned.codes()));
   }
 
   private static Strings readFew(ColumnReader column) {
@@ -126,19 +132,19 @@ public final class BulkCalls {
     return values;
   }
 
-  private void encode(Request.Encode request, Exchange exchange) {
+  private void encode(Request.Encode request, Streams streams) {
     Snapshot snapshot = dictionaries.at(request);
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
       ValueRows rows = new ValueRows(scheduler, lanes);
-      rows.read(column(exchange, BulkCalls::refuseCodes), encoder::newStream);
+      rows.read(column(streams, BulkCalls::refuseCodes), encoder::newStream);
       encoder.finish();
       if (!request.missesAreNull()) {
         rows.requireCodes(snapshot);
       }
-      exchange.send(
+      streams.sendSchema(
           ColumnWriter.codeSchema(
               snapshot.mark(), dictionaries.report(request, snapshot, rows.invalid())));
-      rows.sendCodes(exchange::send);
+      rows.sendCodes(streams::sendBatch);
     }
   }
 
@@ -148,20 +154,21 @@ public final class BulkCalls {
             .formatted(mark.dictionary()));
   }
 
-  private void decode(Request.Decode request, Exchange exchange) {
+  private void decode(Request.Decode request, Streams streams) {
     Snapshot snapshot = dictionaries.at(request.pin());
     try (Spool spool = new Spool(scheduler, spill, new Budget(budget.keptBytes()))) {
-      CodeRows rows = new CodeRows(snapshot, request.binary(), scheduler, lanes, exchange::send);
-      ColumnReader codes = column(exchange, mark -> snapshot.checkMark(mark, "the column"));
+      CodeRows rows =
+          new CodeRows(snapshot, request.binary(), scheduler, lanes, streams::sendBatch);
+      ColumnReader codes = column(streams, mark -> snapshot.checkMark(mark, "the column"));
       request.pin().mark().ifPresent(codes::addMark);
       rows.read(codes, spool);
-      exchange.send(
+      streams.sendSchema(
           ColumnWriter.valueSchema(request.binary(), dictionaries.report(request.pin(), snapshot)));
       rows.sendValues();
     }
   }
 
-  private ColumnReader column(Exchange exchange, Consumer<Mark> marks) {
-    return new ColumnReader(exchange::receive, budget.messageBytes(), marks);
+  private ColumnReader column(Streams streams, Consumer<Mark> marks) {
+    return new ColumnReader(streams::receive, budget.messageBytes(), marks);
   }
 }

@@ -19,7 +19,7 @@ import org.apache.arrow.flight.impl.Flight.FlightData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One DoExchange call, as blocking reads and writes that keep pace with the client. Only a stream
+ * One DoExchange stream, as blocking reads and writes that keep pace with the client. Only a stream
  * that the client ended has an end: one that broke or was cancelled throws.
  */
 final class Exchange extends ServerCall.Listener<FlightData> {
@@ -36,6 +36,7 @@ final class Exchange extends ServerCall.Listener<FlightData> {
   private boolean commitAsked;
   private boolean answering;
   private boolean finished;
+  private int writeAheadBytes = WRITE_AHEAD_BYTES;
   private int mostUnreadBytes;
 
   /** {@code checkCaller} throws once the caller may do no more, and runs at every step. */
@@ -46,9 +47,19 @@ final class Exchange extends ServerCall.Listener<FlightData> {
     call.setOnReadyThreshold(WRITE_AHEAD_BYTES);
   }
 
+  void readAhead(int messages) {
+    call.request(messages);
+  }
+
+  /** A call's streams share the room for its answer. */
+  void becomeOneOf(int streams) {
+    writeAheadBytes = WRITE_AHEAD_BYTES / streams;
+    call.setOnReadyThreshold(writeAheadBytes);
+  }
+
   /** Starts reading, and returns the descriptor's command. */
   synchronized byte[] command() {
-    call.request(READ_AHEAD_MESSAGES);
+    readAhead(READ_AHEAD_MESSAGES);
     await(() -> ended || !received.isEmpty(), "sent nothing");
     // It stays in the queue, since the first message may carry the schema as well.
     FlightData first = received.peek();
@@ -109,18 +120,25 @@ final class Exchange extends ServerCall.Listener<FlightData> {
   }
 
   void send(IpcMessage message) {
+    send(
+        FlightData.newBuilder()
+            .setDataHeader(unsafeWrap(message.header()))
+            .setDataBody(unsafeWrap(message.body()))
+            .build());
+  }
+
+  void sendNote(String note) {
+    send(FlightData.newBuilder().setAppMetadata(ByteString.copyFromUtf8(note)).build());
+  }
+
+  private void send(FlightData data) {
     if (!answering) {
       // No sooner: once headers are out, gRPC refuses too large a batch without saying why.
       call.sendHeaders(new Metadata());
       answering = true;
     }
     await(call::isReady, "read nothing");
-    FlightData data =
-        FlightData.newBuilder()
-            .setDataHeader(unsafeWrap(message.header()))
-            .setDataBody(unsafeWrap(message.body()))
-            .build();
-    mostUnreadBytes = Math.min(mostUnreadBytes, WRITE_AHEAD_BYTES) + data.getSerializedSize();
+    mostUnreadBytes = Math.min(mostUnreadBytes, writeAheadBytes) + data.getSerializedSize();
     call.sendMessage(data);
   }
 
@@ -131,17 +149,18 @@ final class Exchange extends ServerCall.Listener<FlightData> {
     return mostUnreadBytes;
   }
 
-  /** Waits for the answer to leave. Once the call is closed, nothing could take the rest back. */
-  void deliverOrReset(Duration time) {
+  /** Returns whether the answer left in time. */
+  boolean deliverOrReset(Duration time) {
     call.setOnReadyThreshold(1);
     if (answering && !comesTrue(call::isReady, time)) {
       call.sendMessage(FlightDataMarshaller.RESET);
       comesTrue(() -> cancelled, idleLimit);
-      throw failure(Status.CANCELLED, "The client did not read its answer.");
+      return false;
     }
+    return true;
   }
 
-  private void await(BooleanSupplier condition, String otherwise) {
+  void await(BooleanSupplier condition, String otherwise) {
     if (!comesTrue(condition, idleLimit)) {
       throw failure(
           Status.DEADLINE_EXCEEDED,

@@ -14,6 +14,7 @@ import dev.permacode.web.Gate;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Grpc;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.arrow.flight.impl.Flight.FlightData;
 
 /** Serves Flight's DoExchange to callers with the right role, a few at a time. */
@@ -42,6 +44,7 @@ public final class FlightPort implements AutoCloseable {
   private final Settings settings;
   private final BulkCalls calls;
   private final Turns turns;
+  private final Tickets tickets = new Tickets();
   private final Executor threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("flight-", 0).daemon().factory());
   private final Server server;
@@ -78,7 +81,7 @@ public final class FlightPort implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .addService(
                 ServerServiceDefinition.builder(SERVICE)
-                    .addMethod(doExchange, (call, _) -> accept(call))
+                    .addMethod(doExchange, this::accept)
                     .build());
     try {
       if (settings.security().credential().isPresent()) {
@@ -105,32 +108,42 @@ public final class FlightPort implements AutoCloseable {
         + settings.flight();
   }
 
-  private Exchange accept(ServerCall<FlightData, FlightData> call) {
+  private Exchange accept(ServerCall<FlightData, FlightData> call, Metadata headers) {
     Exchange exchange = new Exchange(call, settings.idleLimit(), () -> checkDates(call));
     CallEnd end = CallEnd.current();
-    threads.execute(() -> end.close(call, serve(call, exchange, end)));
+    String ticket = headers.get(Tickets.HEADER);
+    Supplier<Status> work =
+        ticket == null
+            ? () -> serve(new Streams(exchange, tickets), identityOf(call), end)
+            : () -> tickets.join(ticket, identityOf(call), exchange);
+    threads.execute(() -> end.close(call, outcomeOf(work)));
     return exchange;
   }
 
-  private Status serve(ServerCall<?, ?> call, Exchange exchange, CallEnd end) {
-    try {
-      Optional<Identity> caller = identityOf(call);
-      try (Gate.Pass turn = end.enter(turns)) {
-        Status status = answer(exchange, caller, turn);
-        boolean keepsTurn = !turn.tradeForRoom(exchange.finish());
-        boolean hadItsTime = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
-        exchange.deliverOrReset(keepsTurn && hadItsTime ? Duration.ZERO : settings.idleLimit());
-        return status;
-      }
-    } catch (RuntimeException | Error e) {
-      return Statuses.of(e);
+  private Status serve(Streams streams, Optional<Identity> caller, CallEnd end) {
+    Status status = outcomeOf(() -> answerInTurn(streams, caller, end));
+    streams.end(status);
+    return status;
+  }
+
+  private Status answerInTurn(Streams streams, Optional<Identity> caller, CallEnd end) {
+    try (Gate.Pass turn = end.enter(turns)) {
+      Status status =
+          outcomeOf(
+              () -> {
+                calls.answer(streams, caller, turn);
+                return Status.OK;
+              });
+      boolean keepsTurn = !turn.tradeForRoom(streams.finish());
+      boolean hadItsTime = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+      streams.deliverOrReset(keepsTurn && hadItsTime ? Duration.ZERO : settings.idleLimit());
+      return status;
     }
   }
 
-  private Status answer(Exchange exchange, Optional<Identity> caller, Gate.Pass turn) {
+  private static Status outcomeOf(Supplier<Status> work) {
     try {
-      calls.answer(exchange, caller, turn);
-      return Status.OK;
+      return work.get();
     } catch (RuntimeException | Error e) {
       return Statuses.of(e);
     }

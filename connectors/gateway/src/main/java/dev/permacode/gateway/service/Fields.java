@@ -111,7 +111,7 @@ public final class Fields {
         .map(JsonNode::longValue);
   }
 
-  Optional<Integer> smallNumber(String name) {
+  public Optional<Integer> smallNumber(String name) {
     return field(name, JsonNode::isInt, "a small whole number").map(JsonNode::intValue);
   }
 

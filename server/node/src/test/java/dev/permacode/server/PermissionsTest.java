@@ -19,6 +19,7 @@ import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.strings.Label;
+import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
@@ -134,6 +135,9 @@ class PermissionsTest {
     } else if (type == CatalogRequest.Reports.class) {
       return new CatalogRequest.Reports(
           List.of((CatalogRequest.Report) sample(CatalogRequest.Report.class)), false);
+    } else if (type == NodeRequest.Decode.class) {
+      return new NodeRequest.Decode(
+          1, (Head) sample(Head.class), new int[1], new int[] {1}, PackedCodes.pack(new long[1]));
     } else if (type.isArray()) {
       return Array.newInstance(type.componentType(), type.componentType().isPrimitive() ? 1 : 0);
     } else if (type.isEnum()) {

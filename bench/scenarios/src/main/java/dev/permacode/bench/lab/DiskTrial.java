@@ -35,6 +35,12 @@ public final class DiskTrial {
         .with("disk_with_reading_mb_s", megabytes / (writing + reading));
   }
 
+  /** Only the time, for as many bytes as an output has. */
+  public static Figures ofOutput(Path output) throws IOException {
+    Figures trial = run(output.resolveSibling("disk"), FileUtils.sizeOfDirectory(output.toFile()));
+    return new Figures().with("disk_s", trial.get("disk_s"));
+  }
+
   private static double seconds(long blocks, IntFunction<List<String>> operands) {
     List<String> dd = List.of("dd", "bs=" + BLOCK_BYTES, "count=" + blocks);
     long start = System.nanoTime();

@@ -6,6 +6,7 @@ import dev.permacode.bench.check.Outputs;
 import dev.permacode.bench.data.Input;
 import dev.permacode.bench.data.Rows;
 import dev.permacode.bench.data.WideTable;
+import dev.permacode.bench.lab.DiskTrial;
 import dev.permacode.bench.lab.DuckDb;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
@@ -131,8 +132,9 @@ public final class Columns extends Scenario {
           version::record);
       version.finish();
     }
+    Figures disk = DiskTrial.ofOutput(Lab.outputOf(events).folder());
     lab.check(events, load.result());
-    return lab.describe(load);
+    return lab.describe(load).with(disk);
   }
 
   private Figures duckDb(Lab lab, Input events) throws IOException {

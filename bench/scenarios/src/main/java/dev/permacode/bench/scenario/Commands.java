@@ -8,6 +8,7 @@ import dev.permacode.bench.check.Outputs;
 import dev.permacode.bench.data.Format;
 import dev.permacode.bench.data.Input;
 import dev.permacode.bench.data.Traffic;
+import dev.permacode.bench.lab.DiskTrial;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Report;
@@ -48,7 +49,7 @@ public final class Commands extends Scenario {
     Figures export =
         lab.measure(() -> lab.cluster().run("export", DICTIONARY, "--out", exported)).figures();
     Outputs.export(exported, lab.ledger(), lab.traffic());
-    return export;
+    return export.with(DiskTrial.ofOutput(exported));
   }
 
   private static void roundTrip(Lab lab, Report report, Traffic traffic, Format format, String name)

@@ -7,6 +7,7 @@ import dev.permacode.bench.check.Outputs;
 import dev.permacode.bench.data.Input;
 import dev.permacode.bench.data.Permutation;
 import dev.permacode.bench.data.Rows;
+import dev.permacode.bench.lab.DiskTrial;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Report;
@@ -65,6 +66,6 @@ public final class Decode extends Scenario {
                             List.of(options)))
             .figures();
     Outputs.values(values, lab.traffic());
-    return figures;
+    return figures.with(DiskTrial.ofOutput(values.folder()));
   }
 }

@@ -81,6 +81,7 @@ public record Bucket(String url) {
                       "-sS",
                       "--fail",
                       "--fail-early",
+                      "--create-dirs",
                       "--config",
                       orders.get(i).toString())));
       return Meter.secondsSince(start);

@@ -75,7 +75,9 @@ public final class RunScan {
   private static Outline copyPages(Run run, RunOutput output, LongConsumer pace) {
     RunScan scan = new RunScan(run);
     for (int number = 0; number < run.header.pages(); number++) {
-      pace.accept(RunPage.BYTES);
+      if (number % PAGES_PER_READ == 0) {
+        pace.accept((long) scan.pagesInReadAt(number) * RunPage.BYTES);
+      }
       scan.readPage(number);
       output.write(scan.page.bytes, RunPage.BYTES);
     }
@@ -129,10 +131,14 @@ public final class RunScan {
     return next < page.count;
   }
 
+  private int pagesInReadAt(int number) {
+    return Math.min(PAGES_PER_READ, run.header.pages() - number);
+  }
+
   private void readPage(int number) {
     if (number % PAGES_PER_READ == 0) {
-      int pages = Math.min(PAGES_PER_READ, run.header.pages() - number);
-      run.read((long) number * RunPage.BYTES, ahead, 0, pages * RunPage.BYTES);
+
+      run.read((long) number * RunPage.BYTES, ahead, 0, pagesInReadAt(number) * RunPage.BYTES);
     }
     System.arraycopy(ahead, number % PAGES_PER_READ * RunPage.BYTES, page.bytes, 0, RunPage.BYTES);
     page.open(run, number);

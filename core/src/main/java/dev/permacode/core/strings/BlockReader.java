@@ -13,6 +13,8 @@ public final class BlockReader {
   /** How many keys lie between two {@link #keyOffsets}. */
   private static final int KEYS_PER_OFFSET = 256;
 
+  private static final int MOST_RUN_BYTES = 128 << 10;
+
   private static final int[] NO_OFFSETS = {};
 
   /** Shows part of a longer sequence of bytes. */
@@ -157,23 +159,39 @@ public final class BlockReader {
     Strings keys =
         new Strings(
             indexes.length, Math.min(usualKeyBytes, Slots.LONGEST_SHORT_KEY) * indexes.length);
-    long shapesUsed = 0;
-    for (int i = 0, at = 0; i < indexes.length && keys.totalBytes() < maxBytes; i++) {
-      if (i == 0 || indexes[i] != indexes[i - 1] + 1 || indexes[i] % GROUP == 0) {
-        at = show(offsets, data, offset, indexes[i]);
+    for (int from = 0, to; from < indexes.length && keys.totalBytes() < maxBytes; from = to) {
+      to = endOfRun(indexes, from);
+      Range range = locate(offsets, NO_OFFSETS, offset, indexes[from], indexes[to - 1] + 1);
+      if (range.length > MOST_RUN_BYTES) {
+        to = Math.min(to, from + GROUP - indexes[from] % GROUP);
+        range = locate(offsets, offset, indexes[from]);
       }
-      int length = header.table.keyLength(data.bytes(), at);
-      int tag = data.bytes()[at] & 0xFF;
+      int group = data.show(range.offset, range.length);
+      header.table.addKeys(
+          data.bytes(), skip(data.bytes(), group, indexes[from] % GROUP), to - from, keys);
+    }
+    long shapesUsed = 0;
+    for (int i = 0;
+        i < keys.count() && Long.bitCount(shapesUsed) < header.table.shapes.length;
+        i++) {
+      int tag = keys.bytes()[keys.start(i)] & 0xFF;
       shapesUsed |= tag < Shapes.FIRST_PLAIN_TAG ? 1L << tag : 0;
-      int start = keys.extend(length);
-      Bytes.copy(data.bytes(), at, keys.bytes(), start, length);
-      at += length;
     }
     byte[] block = Packer.ofAll(new Keys(header.table, keys), maxBytes).block();
     // Any other shape tells of other strings, which may have been erased.
     return Long.bitCount(shapesUsed) == header.table.shapes.length
         ? block
         : Packer.pack(PackedBlock.unpack(block));
+  }
+
+  /** Of rising indexes that follow one another. */
+  private static int endOfRun(int[] indexes, int from) {
+    int most = Math.min(indexes.length, from + KEYS_PER_OFFSET);
+    int to = indexes[most - 1] - indexes[from] == most - 1 - from ? most : from + 1;
+    while (to < most && indexes[to] == indexes[to - 1] + 1) {
+      to++;
+    }
+    return to;
   }
 
   private byte[] selectUniform(Window data, long firstKey, int[] indexes, int count) {
@@ -183,10 +201,8 @@ public final class BlockReader {
             : LabelledBlock.emptyUniform(header.table, header.labels, count);
     int stride = header.stride();
     int start = block.length - PADDING - count * stride;
-    for (int from = 0, to = 1; from < count; from = to++) {
-      while (to < Math.min(count, from + KEYS_PER_OFFSET) && indexes[to] == indexes[to - 1] + 1) {
-        to++;
-      }
+    for (int from = 0, to; from < count; from = to) {
+      to = Math.min(count, endOfRun(indexes, from));
       int at = data.show(firstKey + (long) indexes[from] * stride, (to - from) * stride);
       Bytes.copy(data.bytes(), at, block, start + from * stride, (to - from) * stride);
     }

@@ -221,19 +221,13 @@ public final class PackedBlock {
     int end = Bytes.getInt(block, header.placeOfOffset(to + GROUP - 1));
     Objects.checkFromToIndex(start, end, block.length);
     keys.reserve(to - from, end - start);
-    int at = start;
-    long plain = 0;
-    for (int i = from; i < to; i++) {
-      header.checkOffset(block, i, at);
-      plain += header.table.plainLength(block, at);
-      int length = header.table.keyLength(block, at);
-      keys.extend(length);
-      at += length;
+    long plain = header.table.addKeys(block, start, to - from, keys);
+    for (int i = from; i < to; i += GROUP) {
+      header.checkOffset(block, i, start + keys.start(i - from));
     }
-    if (at != end) {
+    if (start + keys.totalBytes() != end) {
       throw malformed();
     }
-    System.arraycopy(block, start, keys.bytes(), 0, at - start);
     return plain;
   }
 }

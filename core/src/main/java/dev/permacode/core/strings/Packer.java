@@ -21,6 +21,7 @@ public final class Packer {
   private int shapeless;
   private int firstTag = Shapes.LONG_TAG;
   private int differingTags;
+  private boolean takesAllInTurn;
 
   /**
    * Takes the keys {@code chosen[from]}, {@code chosen[from + 1]} and so on, before {@code limit},
@@ -51,7 +52,9 @@ public final class Packer {
     for (int index = 0; index < all.length; index++) {
       all[index] = index;
     }
-    return new Packer(keys, all, 0, all.length, maxBytes);
+    Packer packer = new Packer(keys, all, 0, all.length, maxBytes);
+    packer.takesAllInTurn = true;
+    return packer;
   }
 
   private void measure(int end, int maxBytes) {
@@ -185,6 +188,14 @@ public final class Packer {
     int groups = (to - from + PackedBlock.GROUP - 1) / PackedBlock.GROUP;
     int at = header.length + Integer.BYTES * (groups + 1);
     byte[] block = Arrays.copyOf(header, at + keyBytes + PackedBlock.PADDING);
+    if (takesAllInTurn) {
+      System.arraycopy(keys.bytes(), 0, block, at, keyBytes);
+      for (int group = 0; group <= groups; group++) {
+        int first = Math.min(to, group * PackedBlock.GROUP);
+        Bytes.setInt(block, header.length + Integer.BYTES * group, at + keys.start(first));
+      }
+      return block;
+    }
     for (int group = 0; group < groups; group++) {
       Bytes.setInt(block, header.length + Integer.BYTES * group, at);
       at = copyGroup(from + group * PackedBlock.GROUP, block, at);

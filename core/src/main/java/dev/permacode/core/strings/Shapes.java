@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,26 @@ public final class Shapes {
     int tag = keys[at] & 0xFF;
     int known = shortKeyLengths[tag];
     return known > 0 ? known : headerLength(tag) + plainLength(keys, at);
+  }
+
+  /** Adds so many keys that lie end to end to a list, and returns their plain bytes. */
+  long addKeys(byte[] source, int start, int count, Strings keys) {
+    keys.reserve(count, 0);
+    int[] ends = keys.offsets();
+    int first = keys.count();
+    int shift = ends[first] - start;
+    int at = start;
+    long plain = 0;
+    for (int i = first + 1; i <= first + count; i++) {
+      plain += plainLength(source, at);
+      at += keyLength(source, at);
+      ends[i] = at + shift;
+    }
+    Objects.checkFromToIndex(start, at, source.length);
+    keys.reserve(0, at - start);
+    Bytes.copy(source, start, keys.bytes(), ends[first], at - start);
+    keys.countAdded(count);
+    return plain;
   }
 
   /** For any tag but that of a long string. */

@@ -35,7 +35,7 @@ In the first row the disk took 0.4 to 0.5 GB/s for 30 s, with three cores busy. 
 | 8 to 12 | The disk, at 2.5 to 2.9 GB/s | By a wall-clock profile a node's storing thread is never idle, and builders mostly wait for it |
 | 12 to 14.4 | The disk, past its burst | Three copies are 14.5 GB |
 
-Collections paused a node for 0.6 s in all. The spool never reached the disk.
+Collections paused a node for 0.6 s in all. Hardly any of the spooled candidates reached the disk.
 
 ## What was not changed
 

@@ -2,6 +2,7 @@ package dev.permacode.client.imports;
 
 import dev.permacode.core.strings.Label;
 import dev.permacode.core.strings.UniformSort;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** An import's second sort. It lists the new codes, which shows gaps, and codes with two values. */
@@ -25,7 +26,7 @@ final class ByCode {
     this.size = size;
     this.faults = faults;
     this.allowGaps = allowGaps;
-    this.piles = new Piles(workspace, workspace.newSpool(), sizeBefore, size);
+    this.piles = new Piles(workspace, sizeBefore, size);
   }
 
   /** Takes the codes of one pile of values in order. Their ranks are not known until all are in. */
@@ -57,30 +58,28 @@ final class ByCode {
   }
 
   Listing sort(Blocks blocks) {
-    return piles.sort(
-        all -> {
-          Listing listing = new Listing(workspace.newSpool());
-          long[] starts = new long[all.size() + 1];
-          for (int i = 0; i < all.size(); i++) {
-            starts[i + 1] = starts[i] + all.get(i).count;
-          }
-          workspace.parallel(
-              all.size(),
-              i ->
-                  sort(
-                      all.get(i),
-                      i == 0 ? sizeBefore : all.get(i - 1).mostKey,
-                      starts[i],
-                      blocks,
-                      listing));
-          long last = all.isEmpty() ? sizeBefore : all.get(all.size() - 1).mostKey;
-          if (last < size && all.isEmpty()) {
-            faults.add(Faults.Kind.ONLY_GAPS, size, () -> "up to " + size);
-          } else if (last < size && !allowGaps) {
-            noteGap(last + 1, size);
-          }
-          return listing;
-        });
+    List<Piles.Pile> all = piles.inOrder();
+    Listing listing = new Listing(workspace.newSpool());
+    long[] starts = new long[all.size() + 1];
+    for (int i = 0; i < all.size(); i++) {
+      starts[i + 1] = starts[i] + all.get(i).count;
+    }
+    workspace.parallel(
+        all.size(),
+        i ->
+            sort(
+                all.get(i),
+                i == 0 ? sizeBefore : all.get(i - 1).mostKey,
+                starts[i],
+                blocks,
+                listing));
+    long last = all.isEmpty() ? sizeBefore : all.get(all.size() - 1).mostKey;
+    if (last < size && all.isEmpty()) {
+      faults.add(Faults.Kind.ONLY_GAPS, size, () -> "up to " + size);
+    } else if (last < size && !allowGaps) {
+      noteGap(last + 1, size);
+    }
+    return listing;
   }
 
   private void sort(
@@ -92,6 +91,7 @@ final class ByCode {
         page++) {
       pile.read(page, rows);
     }
+    pile.free();
     for (int row = 0; row < rows.count; row++) {
       rows.keys[row] = ((rows.keys[row] - pile.leastKey) << INDEX_BITS) | row;
     }

@@ -59,7 +59,7 @@ public final class ByValue {
     this.lookups = lookups;
     this.base = base;
     this.faults = faults;
-    this.piles = new Piles(workspace, workspace.newSpool(), 0, -1);
+    this.piles = new Piles(workspace, 0, -1);
     this.spool = workspace.newSpool();
   }
 
@@ -119,14 +119,10 @@ public final class ByValue {
   public Sorted sort(boolean allowGaps) {
     long size = Math.max(base.head().size(), highestRead.get());
     ByCode byCode = new ByCode(workspace, base.head().size(), size, faults, allowGaps);
-    Blocks blocks =
-        piles.sort(
-            all -> {
-              List<List<Block>> byPile =
-                  new ArrayList<>(Collections.nCopies(all.size(), List.of()));
-              workspace.parallel(all.size(), i -> byPile.set(i, sort(all.get(i), i, byCode)));
-              return new Blocks(byPile);
-            });
+    List<Piles.Pile> all = piles.inOrder();
+    List<List<Block>> byPile = new ArrayList<>(Collections.nCopies(all.size(), List.of()));
+    workspace.parallel(all.size(), i -> byPile.set(i, sort(all.get(i), i, byCode)));
+    Blocks blocks = new Blocks(byPile);
     Listing listing = byCode.sort(blocks);
     faults.refuseIfAny();
     return new Sorted(
@@ -135,6 +131,7 @@ public final class ByValue {
 
   private List<Block> sort(Piles.Pile pile, int number, ByCode byCode) {
     Rows rows = read(pile);
+    pile.free();
     int[] order = distinct(rows, pile);
     List<Block> blocks = new ArrayList<>();
     ByCode.Feed feed = byCode.new Feed(number);

@@ -6,11 +6,13 @@ import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.Tag;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,20 +26,38 @@ final class Piles {
   /** The weight of rows whose values are sure to fit one block. */
   static final long MOST_IN_A_HAND = 2L * PackedBlock.TARGET_BYTES;
 
+  /** Piles are freed in so many steps, so what is made of them can take their memory and disk. */
+  private static final int SPOOLS = 8;
+
   private final Workspace workspace;
-  private final Spool spool;
   private final long least;
   private final int shift;
-  private final List<Pile> piles = Stream.generate(Pile::new).limit(COUNT).toList();
+  private final List<Pile> piles;
 
-  /** For keys from {@code least} to {@code most}. */
-  Piles(Workspace workspace, Spool spool, long least, long most) {
-    this(workspace, spool, least, most, COUNT);
+  /** It is closed with the last of its piles. */
+  private record SharedSpool(Spool spool, AtomicInteger piles) {
+    SharedSpool(Workspace workspace) {
+      this(workspace.newSpool(), new AtomicInteger());
+    }
   }
 
-  private Piles(Workspace workspace, Spool spool, long least, long most, int mostInUse) {
+  /** For keys from {@code least} to {@code most}. */
+  Piles(Workspace workspace, long least, long most) {
+    this(
+        workspace,
+        Stream.generate(() -> new SharedSpool(workspace)).limit(SPOOLS).toList(),
+        least,
+        most,
+        COUNT);
+  }
+
+  private Piles(
+      Workspace workspace, List<SharedSpool> spools, long least, long most, int mostInUse) {
     this.workspace = workspace;
-    this.spool = spool;
+    this.piles =
+        IntStream.range(0, COUNT)
+            .mapToObj(i -> new Pile(spools.get(i * spools.size() / COUNT)))
+            .toList();
     this.least = least;
     this.shift =
         Long.SIZE - Long.numberOfLeadingZeros(Long.divideUnsigned(most - least, mostInUse));
@@ -45,6 +65,7 @@ final class Piles {
 
   /** Rows of one range of keys, in no order. */
   final class Pile {
+    private final SharedSpool shared;
     private final List<Supplier<byte[]>> pages = new ArrayList<>();
     private List<byte[]> unspilled = new ArrayList<>();
     private int unspilledBytes;
@@ -54,6 +75,19 @@ final class Piles {
     long mostKey;
 
     private record Page(@Tag(1) List<byte[]> fragments) {}
+
+    private Pile(SharedSpool shared) {
+      this.shared = shared;
+      shared.piles.incrementAndGet();
+    }
+
+    /** Call it once, when its rows have been read. */
+    void free() {
+      pages.clear();
+      if (shared.piles.decrementAndGet() == 0) {
+        shared.spool.close();
+      }
+    }
 
     long weight() {
       return Rows.weight(count, valueBytes);
@@ -100,7 +134,7 @@ final class Piles {
         unspilled = new ArrayList<>();
         unspilledBytes = 0;
       }
-      Supplier<byte[]> kept = spool.keep(Codec.encode(Page.class, page));
+      Supplier<byte[]> kept = shared.spool.keep(Codec.encode(Page.class, page));
       synchronized (this) {
         pages.add(kept);
       }
@@ -152,8 +186,8 @@ final class Piles {
   }
 
   void takeOver(HandOver.Page page) {
-    Supplier<byte[]> kept = spool.keep(page.bytes());
     Pile pile = piles.get(page.pile());
+    Supplier<byte[]> kept = pile.shared.spool.keep(page.bytes());
     synchronized (pile) {
       pile.cover(page.leastKey());
       pile.cover(page.mostKey());
@@ -168,32 +202,27 @@ final class Piles {
   }
 
   /**
-   * Once all is dealt: hands over the piles in order, and then frees them. None is empty, and each
-   * fits a thread's memory unless it has only one key.
+   * Once all is dealt: the piles in order. None is empty, and each fits a thread's memory unless it
+   * has only one key.
    */
-  <T> T sort(Function<List<Pile>, T> sorter) {
+  List<Pile> inOrder() {
     List<Pile> all = finish();
-    List<Spool> spools = new ArrayList<>(List.of(spool));
     while (all.stream().anyMatch(this::isTooLarge)) {
-      Spool next = workspace.newSpool();
+      Map<SharedSpool, SharedSpool> successors = new HashMap<>();
       List<Pile> smaller = new ArrayList<>();
       for (Pile pile : all) {
+        SharedSpool next =
+            successors.computeIfAbsent(pile.shared, old -> new SharedSpool(workspace));
         smaller.addAll(isTooLarge(pile) ? split(pile, next) : List.of(pile));
       }
-      if (all.stream().allMatch(this::isTooLarge)) {
-        spools.forEach(Spool::close);
-      }
-      spools.add(next);
       all = smaller;
     }
-    T sorted = sorter.apply(all);
-    spools.forEach(Spool::close);
-    piles.forEach(pile -> pile.pages.clear());
-    return sorted;
+    return all;
   }
 
   private List<Pile> finish() {
     piles.forEach(pile -> pile.spillIfOver(0));
+    piles.stream().filter(pile -> pile.count == 0).forEach(Pile::free);
     return piles.stream().filter(pile -> pile.count > 0).toList();
   }
 
@@ -201,10 +230,10 @@ final class Piles {
     return pile.weight() > workspace.pileWeight && pile.leastKey != pile.mostKey;
   }
 
-  private List<Pile> split(Pile pile, Spool into) {
+  private List<Pile> split(Pile pile, SharedSpool into) {
     // No more than are needed, since a block of strings ends where its pile does.
     long wanted = Math.min(COUNT, 4 * (pile.weight() / workspace.pileWeight + 1));
-    Piles parts = new Piles(workspace, into, pile.leastKey, pile.mostKey, (int) wanted);
+    Piles parts = new Piles(workspace, List.of(into), pile.leastKey, pile.mostKey, (int) wanted);
     AtomicInteger nextPage = new AtomicInteger();
     workspace.parallel(
         Math.min(pile.pages(), workspace.scheduler.parallelism()),
@@ -220,7 +249,7 @@ final class Piles {
           }
           parts.deal(hand);
         });
-    pile.pages.clear();
+    pile.free();
     return parts.finish();
   }
 

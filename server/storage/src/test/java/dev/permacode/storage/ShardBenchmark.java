@@ -69,6 +69,9 @@ final class ShardBenchmark {
         nanosAndCounts.clear();
       }
     }
+    CachePlan plan = new CachePlan();
+    holdings.addTo(plan, _ -> true);
+    time("warming a string", (int) head.size(), () -> plan.keep(holdings.cache(), () -> true));
     nanosAndCounts.forEach(
         (what, sums) -> System.out.printf("%s: %d ns%n", what, sums[0] / sums[1]));
     System.out.printf(
@@ -146,11 +149,8 @@ final class ShardBenchmark {
     }
   }
 
-  /** One key at a time, so that no reads are joined. Only the index is cached. */
+  /** One key at a time, so that no reads are joined. Only the index is cached, or its filters. */
   private double reads(Batch batch) {
-    Ranges index = new Ranges();
-    shard.index.runs().forEach(run -> run.wantAll(index));
-    holdings.cache().fetch(index, Priority.LOAD);
     long before = holdings.cache().usage().reads();
     for (int i = 0; i < batch.ids.length; i++) {
       if (i % 50 == 0) {

@@ -145,39 +145,21 @@ final class Ring {
     return nodes.stream().mapToInt(Member::id).toArray();
   }
 
-  /**
-   * The sets of nodes that may share a shard: for each pattern, each node with those that lie so far
-   * after it, or the next that racks allow.
-   */
+  /** The sets of nodes that may share a shard: each node with the next ones that racks allow. */
   List<int[]> copysets() {
     int most = mostInARack();
     Map<List<Integer>, int[]> distinct = new LinkedHashMap<>();
-    for (int[] pattern : patterns()) {
-      for (int position = 0; position < nodes.size(); position++) {
-        Map<String, Integer> inRack = new HashMap<>();
-        List<Integer> copyset = new ArrayList<>();
-        for (int next = position; copyset.size() < replicas; next++) {
-          next = Math.max(next, position + pattern[Math.min(copyset.size(), pattern.length - 1)]);
-          if (!copyset.contains(at(next).id())
-              && inRack.merge(at(next).rack(), 1, Integer::sum) <= most) {
-            copyset.add(at(next).id());
-          }
+    for (int position = 0; position < nodes.size(); position++) {
+      Map<String, Integer> inRack = new HashMap<>();
+      int[] copyset = new int[replicas];
+      for (int next = position, found = 0; found < replicas; next++) {
+        if (inRack.merge(at(next).rack(), 1, Integer::sum) <= most) {
+          copyset[found++] = at(next).id();
         }
-        distinct.putIfAbsent(
-            copyset.stream().sorted().toList(), copyset.stream().mapToInt(id -> id).toArray());
       }
+      distinct.putIfAbsent(Arrays.stream(copyset).sorted().boxed().toList(), copyset);
     }
     return List.copyOf(distinct.values());
-  }
-
-  /** An experiment. In the wider ones no distance repeats, so each copyset brings new partners. */
-  private static int[][] patterns() {
-    return switch (Integer.getInteger("permacode.partners", 4)) {
-      case 6 -> new int[][] {{0, 1, 3}};
-      case 12 -> new int[][] {{0, 1, 4}, {0, 2, 7}};
-      case 18 -> new int[][] {{0, 1, 4}, {0, 2, 9}, {0, 5, 11}};
-      default -> new int[][] {{0, 1, 2}};
-    };
   }
 
   /** How many of a shard's replicas one rack may have. */

@@ -10,8 +10,6 @@ import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
-import dev.permacode.storage.cache.Priority;
-import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.index.Run;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;

@@ -202,13 +202,15 @@ final class DiskQueue {
   }
 
   private synchronized void noteEnd(Job job) {
+    // Reads that wait only because they give way leave the disk below its limits.
+    boolean atALimit = waiting > 0 && running >= Math.min(depth, BACKGROUND_DEPTH);
     job.lane.running--;
     job.lane.ended++;
     running--;
     if (job.operation.bytesRead > 0) {
       reads++;
       bytesRead += job.operation.bytesRead;
-      rates.noteRead(job.operation.bytesRead, scheduler.nanoTime(), waiting > 0);
+      rates.noteRead(job.operation.bytesRead, scheduler.nanoTime(), atALimit);
     }
   }
 

@@ -35,8 +35,8 @@ final class DiskRates {
     return bytesPerOperation;
   }
 
-  void noteRead(int length, long endNanos, boolean othersWait) {
-    reads = othersWait ? reads + 1 : -1;
+  void noteRead(int length, long endNanos, boolean atALimit) {
+    reads = atALimit ? reads + 1 : -1;
     bytes += length;
     if (reads == READS_PER_SAMPLE) {
       double nanos = (double) Math.max(1, endNanos - startNanos);

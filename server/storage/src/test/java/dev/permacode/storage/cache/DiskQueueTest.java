@@ -7,6 +7,7 @@ import dev.permacode.testkit.InlineScheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,6 +70,21 @@ class DiskQueueTest {
             });
     assertThat(scheduler.since(ended.get())).hasMillis(millis);
     assertThat(deep.reads()).isZero();
+  }
+
+  @Test
+  void readsThatAreHeldBackTeachNothingOfTheDisk() {
+    DiskQueue deep = new DiskQueue(scheduler, 8);
+    int before = deep.bytesPerOperation();
+    Runnable upkeepMeanwhile =
+        () -> {
+          for (int bytes : new int[] {4 << 10, 256 << 10}) {
+            Operation read = new Operation(bytes, () -> scheduler.sleep(Duration.ofMillis(2)));
+            deep.run(Collections.nCopies(1000, read), Priority.UPKEEP);
+          }
+        };
+    deep.run(List.of(new Operation(0, upkeepMeanwhile)), Priority.LOAD);
+    assertThat(deep.bytesPerOperation()).isEqualTo(before);
   }
 
   @Test

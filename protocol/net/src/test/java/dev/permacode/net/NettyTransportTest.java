@@ -14,6 +14,7 @@ import dev.permacode.core.security.Role;
 import dev.permacode.testkit.Ports;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,6 +75,25 @@ class NettyTransportTest {
     for (int index = 0; index < requests.size(); index++) {
       assertThat(ByteBuffer.wrap(replies.get(index).get()))
           .isEqualTo(ByteBuffer.wrap(requests.get(index)));
+    }
+  }
+
+  @Test
+  void aConnectionThatIsOpenedEarlyServesLaterCalls() throws Exception {
+    NettyServer gone = listen(ANY_PORT, CompletableFuture::completedFuture);
+    Address at = listen(ANY_PORT, CompletableFuture::completedFuture).address();
+    gone.close();
+
+    client.prepare(gone.address());
+    client.prepare(at);
+    client.prepare(at);
+
+    assertThat(client.call(at, HELLO).get()).isEqualTo(HELLO);
+    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      client.prepare(new Address("127.0.0.1", port.getLocalPort()));
+      try (Socket caller = port.accept()) {
+        assertThat(caller.getInputStream().read()).isNotNegative();
+      }
     }
   }
 

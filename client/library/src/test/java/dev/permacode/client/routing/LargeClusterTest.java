@@ -10,6 +10,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Signal;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
@@ -50,6 +51,9 @@ class LargeClusterTest implements Transport {
   private final int[] holders =
       IntStream.range(0, 3 * NODES).map(i -> (i / 3 + i % 3) % NODES).toArray();
   private final Set<Integer> asked = ConcurrentHashMap.newKeySet();
+  private final Set<Address> prepared = ConcurrentHashMap.newKeySet();
+  private final Signal preparing = new Signal(scheduler);
+  private boolean keepsConnections;
   private Set<Integer> silent = Set.of();
   private Set<Integer> ofAnotherRelease = Set.of();
   private Topology topology = topology(1, holders);
@@ -110,6 +114,17 @@ class LargeClusterTest implements Transport {
   }
 
   @Test
+  void manyWritersThatKeepTheirConnectionsOpenThemEarlyAndUseNoRelay() {
+    assertThat(Router.forPart(shardMap(4), 0, NODES).grid.takes(1)).isTrue();
+
+    keepsConnections = true;
+    assertThat(Router.forPart(shardMap(3), 0, NODES).grid.takes(1)).as("in 20 groups").isTrue();
+    assertThat(prepared).isEmpty();
+    assertThat(Router.forPart(shardMap(4), 0, NODES).grid.takes(1)).isFalse();
+    assertThat(preparing.await(() -> prepared.size() == NODES, Duration.ofMinutes(1))).isTrue();
+  }
+
+  @Test
   void verifyFollowsAReplicaThatHasMoved() {
     ShardMap before = shardMap();
     int[] moved = holders.clone();
@@ -152,6 +167,10 @@ class LargeClusterTest implements Transport {
   }
 
   private ShardMap shardMap() {
+    return shardMap(Tree.FAN_OUT);
+  }
+
+  private ShardMap shardMap(int fanOut) {
     CatalogClient catalog = new CatalogClient(scheduler, this, List.of(new Address("node", 1)));
     return new ShardMap(
         new ClientContext(
@@ -162,7 +181,7 @@ class LargeClusterTest implements Transport {
             List.of(),
             catalog,
             ClientOptions.defaults(),
-            Tree.FAN_OUT),
+            fanOut),
         topology);
   }
 
@@ -173,6 +192,17 @@ class LargeClusterTest implements Transport {
     return silent.contains(envelope.node())
         ? new CompletableFuture<>()
         : CompletableFuture.completedFuture(Codec.encode(Reply.class, answer(envelope)));
+  }
+
+  @Override
+  public boolean keepsConnections() {
+    return keepsConnections;
+  }
+
+  @Override
+  public void prepare(Address to) {
+    prepared.add(to);
+    preparing.raise();
   }
 
   private Reply answer(Envelope envelope) {

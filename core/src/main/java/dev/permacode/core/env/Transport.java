@@ -31,8 +31,10 @@ public interface Transport {
     return false;
   }
 
-  /** Sets about connecting, so that a small call which comes later finds that done. */
-  default void prepare(Address to) {}
+  /** Sets about connecting for small calls, and returns whether there was any need. */
+  default boolean prepare(Address to) {
+    return false;
+  }
 
   /** The receiving side. It runs on a network thread, so it must not block. */
   @FunctionalInterface

@@ -121,11 +121,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void prepare(Address to) {
+  public boolean prepare(Address to) {
     try {
-      leastBusy(new Route(to, Lane.SMALL)).keepOpen();
+      return leastBusy(new Route(to, Lane.SMALL)).keepOpen();
     } catch (ChannelException | PermacodeException aCallWillSay) {
-      // Nobody is waiting yet.
+      return false;
     }
   }
 

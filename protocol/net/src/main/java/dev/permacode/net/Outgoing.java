@@ -79,15 +79,14 @@ final class Outgoing extends Connection {
         });
   }
 
-  /** A peer soon closes a connection that has never been used. May be called from any thread. */
-  void keepOpen() {
-    if (expiry == null) {
-      onLoop(
-          () -> {
-            keepForAWhile();
-            send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
-          });
-    }
+  /** A peer soon closes a connection that has never been used. Returns whether this is one. */
+  boolean keepOpen() {
+    return expiry == null
+        && onLoop(
+            () -> {
+              keepForAWhile();
+              send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
+            });
   }
 
   private void keepForAWhile() {

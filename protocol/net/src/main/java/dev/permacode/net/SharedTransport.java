@@ -43,8 +43,8 @@ public final class SharedTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void prepare(Address to) {
-    connections.prepare(to);
+  public boolean prepare(Address to) {
+    return connections.prepare(to);
   }
 
   @Override

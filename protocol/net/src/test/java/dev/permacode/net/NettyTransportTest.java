@@ -85,10 +85,10 @@ class NettyTransportTest {
     gone.close();
 
     client.prepare(gone.address());
-    client.prepare(at);
-    client.prepare(at);
+    assertThat(client.prepare(at)).isTrue();
 
     assertThat(client.call(at, HELLO).get()).isEqualTo(HELLO);
+    assertThat(client.prepare(at)).isFalse();
     try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       client.prepare(new Address("127.0.0.1", port.getLocalPort()));
       try (Socket caller = port.accept()) {

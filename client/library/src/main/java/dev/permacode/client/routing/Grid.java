@@ -62,16 +62,6 @@ public final class Grid {
         writers >= fanOut
             && nodes
                 > fanOut * (transport.keepsConnections() ? MOST_GROUPS_IF_CONNECTED : MOST_GROUPS);
-    if (writers >= fanOut && !worthwhile) {
-      // While the rows are read. Later, a probe would wait for its handshake behind all of the
-      // strings.
-      scheduler.execute(
-          () ->
-              shardMap.topology().members().stream()
-                  .filter(it -> !it.draining() && it.address().port() != 0)
-                  .map(Member::address)
-                  .forEach(transport::prepare));
-    }
   }
 
   /** Whether to send work of this size through the grid. Once the answer is no, it stays no. */

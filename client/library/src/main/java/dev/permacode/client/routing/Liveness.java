@@ -28,6 +28,8 @@ final class Liveness {
   /** While the nodes that do answer probes are slow to, silence says little. */
   private static final int USUAL_PROBES_OF_SILENCE = 6;
 
+  private static final int PAUSES_AMID_HANDSHAKES = 4;
+
   final Duration pauseAllowed;
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -37,6 +39,7 @@ final class Liveness {
   private int awaitedPeers;
   private long slowestAnswerNanos;
   private long usualProbeNanos;
+  private long handshakesUntil;
 
   Liveness(ShardMap shardMap, Duration pauseAllowed) {
     this.shardMap = shardMap;
@@ -76,6 +79,11 @@ final class Liveness {
     openCalls--;
   }
 
+  /** Many writers are connecting at once, which keeps a node's network thread busy for seconds. */
+  synchronized void expectHandshakes() {
+    handshakesUntil = now() + HUNG_NANOS;
+  }
+
   private synchronized void noteProbe(long nanos) {
     usualProbeNanos += (Math.min(nanos, pauseAllowed.toNanos() / 2) - usualProbeNanos) / 8;
   }
@@ -85,6 +93,9 @@ final class Liveness {
         Routing.areNearlyAll(peers.size() - awaitedPeers, peers.size())
             ? Routing.pauseAllowedToTheLast(pauseAllowed, Duration.ofNanos(slowestAnswerNanos))
             : pauseAllowed;
+    if (now() < handshakesUntil) {
+      pause = pauseAllowed.multipliedBy(PAUSES_AMID_HANDSHAKES);
+    }
     return Math.max(pause.toNanos(), USUAL_PROBES_OF_SILENCE * usualProbeNanos);
   }
 
@@ -161,7 +172,8 @@ final class Liveness {
         if (peer.vitals.oldestNanos() > Math.max(0, waited - TRANSIT_NANOS)) {
           heldAt = Math.max(heldAt, peer.vitalsAskedAt);
         }
-        boolean isLinkFree = openCalls == peer.open.size() && others.length > 0;
+        boolean isLinkFree =
+            openCalls == peer.open.size() && others.length > 0 && now() >= handshakesUntil;
         long lostAfter = (isLinkFree ? 3 * pauseAllowed.toNanos() : TRANSIT_NANOS) * leniency;
         return isSilent(others, limit)
             || now() - Math.max(heldAt, peer.movedUpAt) >= lostAfter

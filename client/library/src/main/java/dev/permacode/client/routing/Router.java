@@ -1,7 +1,9 @@
 package dev.permacode.client.routing;
 
+import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Routing;
@@ -95,8 +97,29 @@ public final class Router {
   /** The same, for one of several writers of a load. */
   public static Router forPart(ShardMap shardMap, int part, int parts) {
     Duration patience = Routing.pauseAllowed(shardMap.topology().members().size());
-    return new Router(
-        shardMap, new ServerChoice(shardMap, Scheduler.FOREVER, false), patience, part, parts);
+    Router router =
+        new Router(
+            shardMap, new ServerChoice(shardMap, Scheduler.FOREVER, false), patience, part, parts);
+    if (parts >= shardMap.context.fanOut() && !router.grid.isInUse()) {
+      shardMap.context.scheduler().execute(router::connectToAll);
+    }
+    return router;
+  }
+
+  /** While rows are read. Later, a probe's handshake would wait behind all writers' strings. */
+  private void connectToAll() {
+    List<Address> nodes =
+        shardMap.topology().members().stream()
+            .map(Member::address)
+            .filter(it -> it.port() != 0)
+            .toList();
+    int opened = 0;
+    for (Address node : nodes) {
+      opened += shardMap.context.transport().prepare(node) ? 1 : 0;
+    }
+    if (2 * opened > nodes.size()) {
+      liveness.expectHandshakes();
+    }
   }
 
   /** Returns when every parcel has been answered; throws if the timeout passes with no answer. */

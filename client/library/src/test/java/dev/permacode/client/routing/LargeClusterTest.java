@@ -200,9 +200,10 @@ class LargeClusterTest implements Transport {
   }
 
   @Override
-  public void prepare(Address to) {
+  public boolean prepare(Address to) {
     prepared.add(to);
     preparing.raise();
+    return true;
   }
 
   private Reply answer(Envelope envelope) {

@@ -100,6 +100,24 @@ class LateNodesTest extends InlineScheduler implements Transport {
   }
 
   @Test
+  void norSoSoonWhileManyWritersAreConnecting() {
+    writer = Router.forPart(shardMap, 0, 250);
+    vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);
+
+    offer(3000, 10, 10);
+    assertThat(struckBy(writer)).isEmpty();
+
+    nanos += Duration.ofMinutes(1).toNanos();
+    assertThat(offer(NEVER, 10, 10)).isLessThan(1.1);
+    assertThat(struckBy(writer)).containsExactly(0);
+  }
+
+  @Override
+  public boolean prepare(Address to) {
+    return true;
+  }
+
+  @Test
   void aNodeWithNothingToDoHasLostTheRequest() {
     assertThat(offer(NEVER, 10, 10)).isBetween(2.0, 3.0);
   }

@@ -34,6 +34,7 @@ class LateNodesTest extends InlineScheduler implements Transport {
   private record Keys(int shard, int count) implements Router.Parcel {}
 
   private final TreeMap<Long, CompletableFuture<byte[]>> answers = new TreeMap<>();
+  private final List<Runnable> started = new ArrayList<>();
   private ShardMap shardMap;
   private Router reader;
   private Router writer;
@@ -102,6 +103,7 @@ class LateNodesTest extends InlineScheduler implements Transport {
   @Test
   void norSoSoonWhileManyWritersAreConnecting() {
     writer = Router.forPart(shardMap, 0, 250);
+    started.forEach(Runnable::run);
     vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);
 
     offer(3000, 10, 10);
@@ -231,7 +233,9 @@ class LateNodesTest extends InlineScheduler implements Transport {
 
   /** Asking for a new layout would take made-up time. */
   @Override
-  public void execute(Runnable task) {}
+  public void execute(Runnable task) {
+    started.add(task);
+  }
 
   @Override
   public CompletableFuture<byte[]> call(Address to, byte[] request) {

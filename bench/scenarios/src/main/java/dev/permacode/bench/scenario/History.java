@@ -88,6 +88,7 @@ public final class History extends Scenario {
     cluster.awaitHealthy();
     return new Figures()
         .with(Figures.WALL, Meter.secondsSince(start))
-        .with("heap_mb", cluster.liveHeapBytes(node) / 1e6);
+        .with("heap_mb", cluster.liveHeapBytes(node) / 1e6)
+        .with("resident_mb", cluster.residentBytes(node) / 1e6);
   }
 }

@@ -1,6 +1,7 @@
 package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
@@ -16,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Movers {
   private static final System.Logger LOG = System.getLogger(Movers.class.getName());
   private static final int THREADS = 8;
-  private static final int TURNS_AT_REST = 4;
+  private static final Duration BETWEEN_STEPS_AT_REST = Duration.ofMinutes(1);
 
   final Outages outages;
 
@@ -28,7 +29,9 @@ final class Movers {
   private final Rounds<Mover> rounds;
   private final Map<Long, Mover> movers = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<Boolean>> steps = new HashMap<>();
+  private final Deadline nextStepAtRest;
   private List<Member> lastMembers = List.of();
+  private boolean wereAllQuiet;
 
   Movers(Office office, Pulses pulses, Loads loads, Duration repairAfter) {
     this.office = office;
@@ -37,25 +40,33 @@ final class Movers {
     this.outages = new Outages(office, pulses, repairAfter);
     this.placements = new Placements(office, pulses);
     this.queue = new WorkQueue(office.scheduler, THREADS);
-    this.rounds = new Rounds<>(office.scheduler, mover -> mover.activity, TURNS_AT_REST);
+    this.rounds = new Rounds<>(office.scheduler, mover -> mover.activity, 1);
+    this.nextStepAtRest = new Deadline(office.scheduler, BETWEEN_STEPS_AT_REST);
   }
 
   /** Starts the next step of each dictionary whose last has ended, and throws any bug in that. */
   void step() {
     outages.update();
-    List<Long> open =
+    List<Member> members = office.catalog.topology().members();
+    boolean concernsAll =
+        !members.equals(lastMembers)
+            || members.stream().anyMatch(it -> !it.draining() && !outages.hasRoom(it.id()));
+    if (!concernsAll && office.rest.isOn() && wereAllQuiet && !nextStepAtRest.passed()) {
+      return;
+    }
+    nextStepAtRest.restart();
+    lastMembers = members;
+    List<Mover> all =
         office.catalog.topology().layouts().stream()
             .map(layout -> layout.spec().id())
             .filter(this::mayMove)
+            .map(this::moverOf)
             .toList();
-    List<Mover> all = open.stream().map(this::moverOf).toList();
     boolean wereRescuing = all.stream().anyMatch(Mover::isRescuing);
-    List<Member> members = office.catalog.topology().members();
-    if (!members.equals(lastMembers)
-        || members.stream().anyMatch(it -> !it.draining() && !outages.hasRoom(it.id()))) {
-      lastMembers = members;
+    if (concernsAll) {
       all.forEach(mover -> mover.activity.note());
     }
+    wereAllQuiet = all.stream().allMatch(mover -> mover.activity.isQuiet());
     for (Mover mover : rounds.next(all)) {
       long dictionary = mover.dictionary;
       CompletableFuture<Boolean> last = steps.get(dictionary);

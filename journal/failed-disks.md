@@ -94,7 +94,34 @@ With a shard that lacks its majority copied at full speed, on four cores of a bu
 | With d22d7d03 | 0.2 s | 29.9 s | 49.2 s |
 
 So 200 dictionaries miss 20 s, and not for the copying, which had under 1% of the samples with 100. Each new layout brings a pulse and makes every dictionary active, and each pulse has a node sweep all active ones and look for merges in them.
-That was nearly a third of the surviving nodes' samples over the whole run, and the collector a fifth. d22d7d03 made a sweep cheaper, gained nothing beyond the noise, and was taken back. The cure would be to sweep only dictionaries whose layout, head or files have changed.
+That was nearly a third of the surviving nodes' samples over the whole run, and the collector a fifth. d22d7d03 made a sweep cheaper, gained nothing beyond the noise, and was taken back. The cure was to visit only the dictionaries that have changed.
+
+### Work that follows changes
+
+The same `outage` with 200 dictionaries, on four cores of a busy machine. Each step is one run, under a profiler, so differences of 3 s are noise: the second row's code also gave 27.4 and 38.4.
+
+| Change | Every shard has a majority | Every dictionary has taken a load |
+|---|---|---|
+| Before | 38.7 s | 56.1 s |
+| A new topology wakes only the dictionaries whose layout differs. A load no longer wakes all, as it did through the catalog's one count of attempts. Visits after a change [thin out](idle-cost.md#rounds) | 21.5 | 34.6 |
+| No visits for a load that has ended, a loop in place of nested streams over slabs, [a quicker codec](suite.md#a-cheaper-seed), and `MinHeapFreeRatio=65` | 19.2 | 30.5 |
+| Four small dictionaries are repaired at once, and `status` costs less | 19.6 | 27.1 |
+| **The same with the usual heap and no profiler, three runs** | 18.3, 18.1, 18.5 | 28.3, 29.7, 27.5 |
+
+Ten seconds are the wait before a rescue. In one traced run the rescue took 6 s, and for 5.3 of them the leader was logging its 400 layouts, one at a time. A command with many layouts is the next step, and 1,000 dictionaries would need it.
+The last 10 s are the 200 loads themselves, which fill the cores. Their first loads, with every node up but cold, took 18 to 20 s.
+
+With 200 dictionaries a node of 1 GB has 170 MB of live heap, so the collector marks without a pause, for a fifth of the samples. The larger free ratio halved that. It was not kept, since it would raise every node's resident memory for a gain within the noise.
+
+| Three runs each, every code checked | From the fault to a committed load |
+|---|---|
+| Two neighbours are killed, one dictionary | 11.0, 11.3, 10.9 s |
+| Two nodes lose their `data/` | 11.8, 12.2, 12.3 |
+| Two ext4 images are shut down | 12.0, 13.2, 13.0 |
+| Two fill | 12.6, 13.7, 12.2 |
+
+A load that meets two full disks is refused at once, so it was run again until it committed. In the other cases it waits.
+
 
 In simulated time, which doesn't depend on the machine, `FailedNodesTest` requires a load within 15 s of two disks filling or dying, or of the leader dying with its neighbour, and within 40 s of two disks hanging.
 `ManyDictionariesTest` requires 31 dictionaries to have their majorities back within 20 s.

@@ -32,6 +32,29 @@ Core-seconds an hour, from one sample of 4 minutes each, on a crowded machine, w
 **Why not 3 s.** An only voter listens at its start, in case its disk is old and the cluster has grown, so it must outwait a resting leader. With a start of 4.2 s, a node that
 restarted every 3 s never got to mend its files, and the simulator failed. A cluster that recorded that it never had an only voter could rest for longer.
 
-**A wrong guess.** Nodes at first did nothing between whole pulses. Dictionaries' turns go by the clock, so some were never looked at. Other duties of a quiet dictionary still get only the turn in which a whole pulse falls.
+**A wrong guess.** Nodes at first did nothing between whole pulses. Dictionaries' turns go by the clock, so some were never looked at. 
 
-**Left.** The collector's refinement thread takes 1 to 5 of each figure, and the compilers 1 to 2. A worker with a root adds its own heartbeats to the leader's cost.
+## Rounds
+
+"Active for 30 s" meant 120 visits by each duty for one change. Now each duty has its own `Rounds`, which visits a dictionary in the next round after a change, and after 1, 2, 4, 8, 16 and 32 s.
+A duty that finds work notes a change. Turns are counted by the duty and not by the clock, so one that sleeps skips nobody. [The gain](failed-disks.md#work-that-follows-changes) shows when many dictionaries change at once.
+
+## The last wake-ups
+
+On this virtual machine a thread that wakes and does nothing costs 45 µs, which is 0.16 core-seconds an hour if it does so each second. These are a fourth node's threads, from the kernel's counts over 2 minutes:
+
+| Core-seconds an hour | Before | After | Change |
+|---|---|---|---|
+| The collector's refinement | 1.58, and 2.7 to 3.5 on voters | 0 | Turned off. Its cost to a load was not measured |
+| The node's own tasks | 1.95 | 1.34 | Two that looked each second for a sign of being made a voter now wait for one, or for 3 s |
+| The network | 0.66 | 0.65 | |
+| All | 5.7 | 3.3 | |
+
+`bin/bench idle --nodes 4 --tls --scale 0.0005 --node-memory 4g`, with dictionaries of 256 shards, on cores that had other work. Each row is three samples of 2 minutes from one cluster:
+
+| Dictionaries | The leader | The other voters | A fourth node | The worker |
+|---|---|---|---|---|
+| 1 | 11.4, 9.6, 10.5 | 5.7 to 7.5 | 3.3, 3.0, 2.7 | 3.6, 3.0, 1.2 |
+| 1,000, from a minute after their loads | 22.2, 23.7, 19.2 | 10.2 to 12.0, and once 39 | 4.2, 3.6, 4.2 | 3.6, 3.0, 2.1 |
+
+**Left.** A worker with a root adds its own heartbeats to the leader's cost.

@@ -74,3 +74,32 @@ Fifty seeds cost 166 core-seconds, so it runs 25.
 
 On four crowded cores, a change to the simulator's tests took 2:27 and 352 core-seconds. One in `pipeline/files` was stopped after ten minutes: a new class, with no
 recorded time, was guessed at 20 s and had used 300 core-seconds. The budget is only as good as the record.
+
+A change to one class of the leader took 1:38 on four cores. One that also changed `BenchTest` took 8:17, of which all else needed 2:11: a changed test always runs, and that one runs its benchmarks in turn.
+
+## A cheaper seed
+
+The suite had grown to 16 minutes and 26,000 core-seconds, over half of them the seeds'. Shares are of a warm JVM's samples, with seeds 1 to 160 on four cores. Every step kept the fingerprint of those runs, so no event or byte changed.
+
+| Cost | Share before | Change |
+|---|---|---|
+| The codec, which measured a value again for each level above it, through lists made for the purpose | 17%; then about 12 | One pass lists the fields with their sizes (`FieldList`). The product gains too |
+| Walking a fiber's stack to see if it holds a monitor | 8% | The fiber tries to yield, which with the JVM's old locks fails in a monitor. So every wait is now checked, and not one in 256 |
+| `DurableOnAMajority`, which opened every disk afresh after each deletion | 11% | It keeps what it found of a disk until the files or the version change, and stops at a majority |
+| Copying and hashing each file of a disk's image | 2% | Both wait until they are needed |
+
+| Core-seconds for those 160 seeds, from a cold start; single runs | |
+|---|---|
+| Before | 403, 412 |
+| With those four | 318, 337 |
+| And less inlining | 248; 279 on later code |
+| That later code in a heap of 700 MB, which is 8 GB's share for four threads of 48 | 292. Pauses went from 3.5% to 7.6%, so the heap now follows the machine |
+
+The old locks are deprecated. `Fiber` refuses to start without them, and on a Java that lacks them the walk must come back (fa284aab has it). They also rule out compact object headers. `Continuation.isPinned` would have been simpler, but always answers true.
+
+What is left is flat. A fifth is the cold starts of `AllIsWell`, and up to a sixth the comparisons of strings in seeds whose hash is cut short. Both are the point of those checks.
+
+**Spark's** drivers ran with both compilers. With the quick one alone, one driver's checks cost 70 core-seconds in place of 101, in the same time by the clock.
+
+**Plants.** A fork costs 4 to 15 core-seconds for its first seed, and about 2 for each further one. For 20 seeds the quick compiler still won, 42 core-seconds against 56 and 60 for two settings of the other.
+So the search is the cost, and fresh recorded seeds the cure. The run without the plant now uses the test's own JVM, once for each seed.

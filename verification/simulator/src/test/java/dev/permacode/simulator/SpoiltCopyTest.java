@@ -11,7 +11,7 @@ import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +27,7 @@ class SpoiltCopyTest {
     client.call(_ -> scene.load(ids));
     scene.world.runFor(Duration.ofSeconds(12));
     Drive.Image image = scene.host(0).drive().currentImage();
-    SortedMap<String, byte[]> files = new TreeMap<>(image.files());
+    NavigableMap<String, byte[]> files = new TreeMap<>(image.files());
     scene.host(0).drive().packs().forEach(files::remove);
     scene.host(0).stopWith(new Drive.Image(files, image.births()));
     scene.host(0).startIfDown();

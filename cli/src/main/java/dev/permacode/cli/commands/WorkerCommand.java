@@ -6,7 +6,6 @@ import dev.permacode.cli.local.WorkerProcess;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Folders;
 import dev.permacode.cli.support.Invocation;
-import dev.permacode.cli.support.Priorities;
 import dev.permacode.cli.support.StateFolder;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.env.Address;
@@ -90,9 +89,6 @@ final class WorkerCommand implements Callable<Integer> {
     UsageException.check(listen == null || servesCluster, "--listen needs a --root.");
     Logger.getLogger("").setLevel(Level.INFO);
 
-    if (!clusterFolder.isEmpty()) {
-      Priorities.lowerOwnSession();
-    }
     if (hasRestarted) {
       heap.noteRestart();
     }

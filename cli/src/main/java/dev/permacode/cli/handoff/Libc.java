@@ -34,11 +34,6 @@ public final class Libc {
     return (int) call("sched_getscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT), 0);
   }
 
-  public static boolean leadsItsSession() {
-    return (int) call("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT), 0)
-        == ProcessHandle.current().pid();
-  }
-
   /**
    * Calls sched_setattr, which few C libraries have. Thread 0 is the caller, and slice 0 the usual.
    */

@@ -49,18 +49,4 @@ public final class Priorities {
     return SystemScheduler.withBulkThreads(
         () -> Libc.schedule(0, SCHED_BATCH, lower, Duration.ZERO));
   }
-
-  /**
-   * For a process that has a session to itself. Linux shares cores among sessions first, whatever
-   * their threads' niceness.
-   */
-  public static void lowerOwnSession() {
-    try {
-      if (Libc.leadsItsSession()) {
-        Files.writeString(Path.of("/proc/self/autogroup"), Integer.toString(BULK_NICENESS));
-      }
-    } catch (IOException notGroupedBySession) {
-      // Then its control group decides.
-    }
-  }
 }

@@ -38,3 +38,19 @@ shared lock on theirs. Times of files were not used, because copying a tree to a
 
 Before 0.5.0, with the cache, a whole `load` of 1,000 Parquet rows with `--out` took 0.40 s (32 cores, partly busy; mean of 10 runs).
 Once workers ran most commands, the setting up on spare cores [was deleted](writer.md#what-the-worker-made-needless).
+
+## The front
+
+A command that a worker ran took 80 ms more than the worker did, on four busy cores: 27 in the launcher, 45 to start the front's JVM, and 7 to end it.
+
+| Option | Verdict |
+|---|---|
+| A front in the shell | Bash has no Unix sockets, and would lose [the exact answer about signals](signals.md). Not built |
+| **The worker begins while the front starts** | Chosen: 80 ms became 30. Of those, 13 are a checkout's look at its sources |
+
+The launcher leaves an empty file, the *offer*, in a folder that the worker watches. Once that process has become Java, the worker reads its arguments from /proc, as it did all else.
+Whoever deletes the offer runs the command, which replaces the handshake that let a front give up on a paused worker. Streams, and the question before a commit, wait for the front.
+
+Each phase also started its own threads. A process now has one pool, and a worker keeps it for two hours. That gain was not measured apart.
+
+A command of over 5 s took 0.3 s to exit, since the JVM waits so long for a thread in a native call, and the watcher of signals was in one. A command's now sleeps there only after 100 s.

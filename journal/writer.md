@@ -45,25 +45,48 @@ so its column is those shares of its 13.8 core-seconds on this machine. The roof
 | Sockets, collector, compilers, small parts | 4.5 | 2.9 | 0.1 | | The prototype has no sockets, and no heap |
 | **All** | **21.8** | **18.5** | **13.8** | 1.3 | |
 
-### On Zen 5, as the lanes and vectors came in
+### On Zen 5, with each width
 
-Nanoseconds a row of the standard hour, by async-profiler, on four cores of a busy Zen 5. The rig read the files into `Waves` and made up the answers,
-so it has no socket or output. Each column is one profile, and such runs differ by a third or more: totals with AVX-512 were mostly 74 to 110, and once 192 under a load of 90.
-The first column had all 32 files, and the next three 10, 10 and 16.
+Nanoseconds a row of the standard hour, by async-profiler, on four cores of a busy Zen 5. The rig reads all 32 files, makes up the answers and discards the output, whose checksum
+must not change. Each cell is fa284aab, and then 6105e29c: medians of three runs in turns, which differ by up to a sixth. Before lanes and vectors the total was 250.
 
-| Stage | Before | Lanes, no vectors | AVX2 | AVX-512 | Prototype | Roofline |
+| Stage | Neither | AVX2 | AVX-512 | Prototype, AVX-512 | Roofline | What stops it |
 |---|---|---|---|---|---|---|
-| Read, two checksums | 7 | 13 | 14 | 7 | 11 | 1.5 |
-| Snappy | 59 | 58 | 35 | 16 | 25 | 6.2 |
-| Values, checks, packing | 36 | 37 | 17 | 6 | 8 | 1.2 |
-| Hash | 14 | 14 | 16 | 4 | 5 | 1.4 |
-| Hot keys, partition | 35 | 24 | 32 | 17 | 8 | 1.4 |
-| Deduplicate, make pieces | 50 | 35 | 35 | 19 | 16 | 2.2 |
-| Row order | 38 | 14 | 13 | 13 | 13 | 2.0 |
-| All, with the rest | 250 | 215 | 196 | 93 | 90 | 16 |
+| Read, two checksums | 12; 12 | 12; 12 | 8; 8 | 11 | 1.5 | |
+| Snappy | 67; 38 | 37; 29 | 20; 24 | 25 | 6.2 | Seven tags a row, of 40 instructions each |
+| Values, checks, packing | 54; 42 | 21; 14 | 10; 9 | 8 | 1.2 | A UUID takes two narrow vectors, and each permutation four instructions |
+| Hash | 16; 10 | 15; 5 | 5; 5 | 5 | 1.4 | |
+| Hot keys, partition | 27; 13 | 23; 13 | 22; 13 | 8 | 1.4 | Each store finds and checks its page, and 2,048 open blocks outgrow the second cache |
+| Deduplicate, make pieces | 19; 21 | 25; 20 | 22; 21 | 16 | 2.2 | |
+| Row order, pages of codes | 15; 12 | 17; 12 | 15; 11 | 18 | 2.0 | |
+| **All** | **211; 148** | **151; 109** | **103; 92** | **90** | 16 | |
 
-The middle two ran with `-XX:UseAVX=2`, which also slows the checksums, and at a busier time. Only partitioning is beyond 1.5 times the prototype. It
-has three loops with checked, paged accesses, and its open blocks outgrow the second cache.
+The first two ran with `-XX:UseAVX=2`, which also slows the checksums. The prototype's last stage includes writing the file.
+
+## Counting instructions
+
+Disassembly showed that nearly every loop took 0.09 ns an instruction, whatever it did: a hyperthread has no idle slots to hide work in. So the rule "no branch by chance" had been
+taken too far. C2 has 13 registers, and one call or a few more live values make it spill half of a loop. What is rare now goes behind a branch, with its state in fields.
+
+| Change | Its own gain with AVX2, ns a row |
+|---|---|
+| Four guessed chains of Snappy's tags at once, where each tag had waited for the last | 8. It replaced pointer jumping too, which **costs AVX-512 4**, for one path that also takes literals of up to 253 bytes |
+| The hash of 36-byte strings in halves of words, added by columns with no carry | 10. The earlier try had let the compiler emulate whole products |
+| The same in plain code, for 22 to 49 bytes | 6 without vectors |
+| Signed comparisons, no offsets for values of one length, one word for `Twins` | 7 |
+| One table for each partition's last slot and hash, with no call in its loop; pages not cleared | 10, though it finds 8% of the rows to be repeats where the larger table found 11% |
+| Answers unpacked into a ring just before they are spread | 5, and 340 MB less to write and read |
+| A plain Snappy decoder, with no branch on a tag's kind | 29 without vectors: 1.8 times the library. For URLs it beats the vectors twofold, so it takes all input with many long tags |
+
+| Tried | Result |
+|---|---|
+| Slots assigned with no branch at all | 50 instructions and 6.9 ns, against 3.8 with two branches |
+| Chains that stop at a long literal | 7% of the guessed ones stopped at a false one, since 240 is six UUIDs |
+| Ranking in two passes, with no clearing | Level. Kept, as it is plainer |
+| `-XX:-UseFPUForSpilling`; batches of 1,024 rows | Nothing beyond the noise |
+
+**Sending while reading was not built.** Half of the hour has 24.2 million distinct strings, and the whole 42.5, so two waves give the nodes 14% more to search. On one machine reading
+already fills every core, so nothing would overlap. On 250, a writer's share is 0.04 core-seconds of reading.
 
 ## Lanes
 
@@ -106,8 +129,9 @@ later pauses fell from 19-153 ms to 21-63. On 32 cores the writer then took 19 t
 - `--add-modules` prints a warning. So the module is loaded at run time, by the JDK's internal `Modules.loadModule`. If that fails the plain code stays.
 - Uncompiled vector code is far slower than plain. A thread runs the kernels until they allocate nothing, which takes 2.5 core-seconds or more, and only then are they used.
 - With `PerMethodTrapLimit=0` they never stopped allocating. That flag is gone. A single command prepares them after 15 million strings a core; Spark and other programs never do.
-- Every access is checked. Our Snappy only ever says yes or "ask the library", and beats that by 3.7 times with AVX-512 and 1.7 with AVX2, on Zen 5.
-- With AVX2 the hash stays plain, tags are followed one by one, and packing mixed ids gains nothing. A hash of four lanes, fed by plain loads, took 10.0 ns against the library's 8.9 (0793f1b6, on Zen 5).
+- Every access is checked. Our Snappy only ever says yes or "ask the library".
+- With AVX2, only strings of 36 bytes have a vector hash, and packing mixed ids gains nothing.
+- A tenth of the usual thresholds halved the wait for the kernels, from 2.0 s to 1.0 on four cores.
 
 ## Outputs
 
@@ -162,13 +186,15 @@ The five runs behind 3.7 s ranged from 2.5 to 4.4 s, so only the preloads showed
 The same trial on 32 quiet threads was lost to a mistake in its script, so the flags for allocation buffers were not tried, and stay.
 
 Outside the phases, a checkout's checksum of its sources took 25 ms, and is now skipped until a file is touched. Starting threads one by one took 15% of the commanding thread's time in a
-tenth of an hour, and they now start each other (e007addc). The front's JVM remains, at about 0.09 s with the launcher.
+tenth of an hour, and they now start each other (e007addc). The front's JVM [now starts beside the command](start-up.md#the-front).
 
 ## What is left
 
 - A worker's first two hours cost 44 and 27 core-seconds, and `--local` is always a first. That is compiling, plain code and fresh memory.
 - No string is sent until all are read. On one machine the cores are busy meanwhile, but on many the nodes idle.
-- `SpellingScan` and `Twins` each pass over every row. For URLs the scan takes 94 ns, and long keys miss the cache twice.
+- `SpellingScan` and `Twins` each pass over every row. Long keys are copied five times, and miss the cache twice.
+- Ids of mixed lengths take the library's hash and a general packing loop: 26 ns a row for integers, and 41 for the mixed hour, against 10 for UUIDs.
+- The benchmark's URLs had 200 bytes until 73798fdf, though it said 300.
 - A dictionary page's entries are hashed and packed for each row, where once would do.
 - A request to decode names each code and its shard, 9 bytes, where an export could name ranges.
 - Marking a decode's codes takes 40 ns a row, in atomic changes.

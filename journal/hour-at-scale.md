@@ -63,16 +63,48 @@ The nodes were still compiling. After 1,000 loads, single runs cost 65 before an
 What is left of one row is spread thin: three log and witness writes, a file on each replica, and its merge. A load of 1,000 rows touches nearly all 256 shards, and pays for 200 slabs.
 With 64 of them at once, sweeping and collecting 32 staged loads took a third of the time, so only 6 now stage together (12 loads a second before, 14 and 19 after, on 4 cores).
 
-## Reads beside a load
+## The slow machines
 
-Small reads have their own queue, and a node drops a read whose caller has given up, which is a deadline that needs no clock.
+In the ten real hours at 764a676c, the same five or six machines were last each time. Their workers used about 1.6 times the median's processor time, but their nodes 2.5 times. So slowness probably made more of itself.
+The [grid](shuffle.md) gives three ways for that. None of these changes was timed on real machines by itself.
 
-That is not enough. On 4 shared cores, `bin/bench reads --scale 0.1 --clients 40 --rate 250` had a p99 of 307 ms during loads, in both of two runs, where the target is 15. The nodes' collections paused them for 10 to 200 ms then.
-It was not run on quiet cores, nor before these changes.
+| What the grid did | Now |
+|---|---|
+| Every byte travelled twice, and each slow machine was a relay between 16 writers and 16 nodes | Writers that keep their connections reach up to 512 nodes directly. The grid had won only because a new process pays 5 ms for each peer |
+| A relay gave up on a late node after 250 ms. All writers then connected to it, and sent everything again | The relay probes it, and waits while it answers |
+| A first load is too large for the grid, so the first hour met its code and connections cold | Both take one path |
+
+**Strikes in a cold first load** were reproduced with 250 new writers against 4 nodes: three loads of four had some. Each node that was called silent had never yet been heard from, so the probe was
+presumably behind handshakes. The others had "lost" a request that was still unread. Writers now connect while they read their rows. If most connections are new, for 30 s they allow four times the pause, and
+15 s for a request to arrive. Then none of four loads had a strike. A node that is frozen during such a load costs up to 5 s.
+
+The leader, relays, votes and probes now [run before a node's own searches](read-path.md#priorities).
+
+## What is left of a node's hour
+
+With mixed ids, 250 direct writers and a machine's full share, hours 4 to 10 cost a node 0.7 to 1.0 core-seconds on crowded cores, at fa284aab. The goal leaves about 0.28.
+
+| Part | Share of samples |
+|---|---|
+| Searching | 17% |
+| Opening 4,000 pieces, merging them, and keeping their misses | 12% |
+| Staging and copying | 10% |
+| Merges and index files afterwards | 10% |
+| 500 calls: TLS, sockets, decoding and waking | 15% |
+| Compilers | 18% |
+| The collector, for 170 to 300 MB | 6% |
+
+So the first four alone exceed the goal, and no one of them is large. A mixed id is unpacked for its search, its merge and its check, and its stored twin too, since each writer learns its own shapes.
+
+| Tried | Result |
+|---|---|
+| No tables for each shape when unpacking; few misses keep their piece's shapes | Those were 27% of the bytes allocated. With all other changes of that day, 1.06, 1.11 and 0.88 core-seconds, against 1.11, 0.97 and 1.10: within the noise |
+| Always unpacking one string at a time | 58 ns against 66 for 60 strings, but 40 against 31 for 8,192. Kept only for few |
+| Nodes of one cluster, hours 2 to 10: G1; the parallel collector; the serial one; G1 with vectors from the start | 7.0; 6.9; 6.8; 8.1 core-seconds. Nothing changed |
 
 ## Next
 
-1. Reads: measure on quiet cores. Then try a goal for pauses, and a short scheduler slice for the network and small-read threads (`sched_setattr`, Linux 6.12). Lowering the bulk threads would not do, since the threads that they start inherit that.
-2. The tail: a slow machine's node and writer are both late. Moving only its unstarted shards needs a set of shards beside the strikes, and partial answers to offers.
-3. A crew does not use the grid, since a contribution doesn't know how many there are.
-4. A leader whose one network thread is busy with a first load can lose the lead. It happened once on 250 machines.
+1. One table of shapes for a dictionary, so that mixed ids stay packed from the writer to the disk.
+2. The slow machines are known from the hour before. A load could pass over their nodes from its start, while the stand-ins have those shards in memory.
+3. A crew does not use the grid or connect early, since a contribution doesn't know how many there are.
+4. No test has a relay with a node that is slow but alive, beyond the simulator's seeds.

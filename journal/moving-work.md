@@ -98,5 +98,5 @@ and would have to be reconciled with racks and with `CoveringNodes`.
 
 - A strike moves all of a node's shards. At three to four times slower, moving only the unstarted ones would be better.
 - Two slow nodes that share shards are both waited for, and so is a slow stand-in.
-- `Junction` still stops waiting for its slowest quarter. The direct request then joins the first, but the grid was not measured with slow disks.
+- The grid was not measured with slow disks.
 - `Rebase` and `Resolve` still cost a round trip each, about 6 ms in all.

@@ -24,8 +24,8 @@ sealed interface Bounds {
     byte[] least = chunk.getMin_value();
     byte[] greatest = chunk.getMax_value();
     return switch (type) {
-      case BYTES -> stored == Type.BYTE_ARRAY ? new OfBytes(least, greatest) : null;
-      case UUID -> new OfBytes(least, greatest);
+      case BYTES -> stored == Type.BYTE_ARRAY ? OfBytes.of(least, greatest) : null;
+      case UUID -> OfBytes.of(least, greatest);
       case SIGNED, DECIMAL -> OfIntegers.of(least, greatest, stored, 0);
       case UNSIGNED_32, UNSIGNED_64 -> OfIntegers.of(least, greatest, stored, Long.MIN_VALUE);
       default -> null;
@@ -52,31 +52,40 @@ sealed interface Bounds {
     }
   }
 
-  /** Writers cut long bounds short, so only as much of a value is compared. */
-  record OfBytes(byte[] least, byte[] greatest, long leastStart, long greatestStart)
+  /**
+   * Writers cut long bounds short, so only as much of a value is compared.
+   *
+   * @param shared how many bytes both bounds start with. The next eight settle most values.
+   */
+  record OfBytes(byte[] least, byte[] greatest, int shared, long leastWord, long greatestWord)
       implements Bounds {
-    OfBytes(byte[] least, byte[] greatest) {
-      this(
-          least,
-          greatest,
-          startOf(Arrays.copyOf(least, Long.BYTES), 0),
-          startOf(Arrays.copyOf(greatest, Long.BYTES), 0));
+    static OfBytes of(byte[] least, byte[] greatest) {
+      int shared = Math.max(0, Arrays.mismatch(least, greatest));
+      return new OfBytes(least, greatest, shared, wordOf(least, shared), wordOf(greatest, shared));
     }
 
     @Override
     public boolean hold(Values value) {
-      if (value.length >= Long.BYTES) {
-        long start = startOf(value.bytes, value.start);
-        if (start > leastStart && start < greatestStart) {
+      int at = value.start + shared;
+      if (value.length > shared && at <= value.bytes.length - Long.BYTES) {
+        long word = wordOf(value.bytes, at, value.length - shared);
+        if (word > leastWord
+            && word < greatestWord
+            && (shared == 0 || Bytes.equal(value.bytes, value.start, least, 0, shared))) {
           return true;
         }
       }
       return compare(value, least) >= 0 && compare(value, greatest) <= 0;
     }
 
-    /** Eight bytes, as a number that is ordered as they are. */
-    private static long startOf(byte[] bytes, int at) {
-      return Long.reverseBytes(Bytes.getLong(bytes, at)) ^ Long.MIN_VALUE;
+    private static long wordOf(byte[] bound, int at) {
+      return wordOf(Arrays.copyOfRange(bound, at, at + Long.BYTES), 0, Long.BYTES);
+    }
+
+    /** One to eight bytes and then zeros, as a number that is ordered as they are. */
+    private static long wordOf(byte[] bytes, int at, int length) {
+      long kept = -1L << (Byte.SIZE * Math.max(0, Long.BYTES - length));
+      return (Long.reverseBytes(Bytes.getLong(bytes, at)) & kept) ^ Long.MIN_VALUE;
     }
 
     private static int compare(Values value, byte[] bound) {

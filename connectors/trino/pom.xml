@@ -42,6 +42,18 @@
       <artifactId>trino-main</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <version>2.0.0.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -224,6 +224,7 @@ class SparkTest {
             options,
             List.of("--conf", "spark.checks.victim=" + cluster.pid(1)),
             List.of("--conf", "spark.checks.launcher=" + Cli.LAUNCHER),
+            List.of("--driver-java-options", "\"-Dcheckout=" + Cli.CHECKOUT + "\""),
             List.of("--jars", Spark.JAR + "," + testLibraries(), "--class", Checks.class.getName()),
             jarOf(TEST_CLASSES),
             checks.stream().map(Class::getName).toList());

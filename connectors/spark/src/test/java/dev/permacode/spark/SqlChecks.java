@@ -3,6 +3,7 @@ package dev.permacode.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.testkit.Page;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -126,6 +127,25 @@ class SqlChecks extends Checks {
         .containsExactly("[u7]");
     assertThatThrownBy(() -> rows("SELECT permacode_decode(count(*), $AT) FROM e GROUP BY c"))
         .hasStackTraceContaining("not verified");
+  }
+
+  @Test
+  void thePagesQueriesRun() throws Exception {
+    users().loadValues(spark.table("events"), "who", "first");
+    rows(
+        "CREATE TEMP VIEW coded AS SELECT campaign, day, permacode_encode(who, $AT) AS code FROM events");
+    rows(
+        "CREATE TEMP VIEW tables AS SELECT campaign, day, permacode_bitmap_agg(code) AS bitmap FROM coded GROUP BY 1, 2");
+    List<String> queries =
+        Page.read("docs/sql.md")
+            .section("Spark and Trino")
+            .replacing("'user_id', 7", "$AT")
+            .replacing("FROM events", "FROM coded")
+            .examples("sql");
+    assertThat(queries.stream().map(this::sorted))
+        .containsExactly(
+            sorted("SELECT campaign, count(DISTINCT who) FROM events GROUP BY 1"),
+            sorted("SELECT who, count(*) FROM events GROUP BY 1"));
   }
 
   private List<String> sorted(String query) {

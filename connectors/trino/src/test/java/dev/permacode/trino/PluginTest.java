@@ -3,14 +3,23 @@ package dev.permacode.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.testkit.Page;
 import io.trino.spi.Plugin;
+import io.trino.testing.MaterializedRow;
 import io.trino.testing.QueryRunner;
 import io.trino.testing.StandaloneQueryRunner;
 import io.trino.testing.TestingSession;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.ServiceLoader;
 import org.junit.jupiter.api.Test;
 
-/** Holds the functions against Trino's own, in a whole server in this process. */
+/** Holds the functions against Trino's own and DuckDB's, in a whole server in this process. */
 final class PluginTest {
   private static final String DAYS =
       """
@@ -26,8 +35,25 @@ final class PluginTest {
         FROM days GROUP BY campaign)
       """;
 
+  /** Of the same events, with a string in place of each code. */
+  private static List<List<Object>> usersByCampaignInDuckDb() throws SQLException {
+    String query =
+        """
+        SELECT n % 7, count(DISTINCT 'user-' || ((n * n * d + n) % 1009))
+        FROM generate_series(1, 9000) a(n), generate_series(1, 3) b(d) GROUP BY 1
+        """;
+    List<List<Object>> counts = new ArrayList<>();
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      for (ResultSet rows = statement.executeQuery(query); rows.next(); ) {
+        counts.add(List.of(rows.getLong(1), rows.getLong(2)));
+      }
+    }
+    return counts;
+  }
+
   @Test
-  void everyFunctionAgreesWithArrays() {
+  void everyFunctionAgreesWithArrays() throws Exception {
     try (QueryRunner trino =
         new StandaloneQueryRunner(TestingSession.testSessionBuilder().build())) {
       ServiceLoader.load(Plugin.class).stream()
@@ -44,6 +70,11 @@ final class PluginTest {
             AND permacode_codes(permacode_andnot(b[1], b[2])) = array_sort(array_except(c[1], c[2]))
           """;
       assertThat(trino.execute(DAYS + agreeing).getOnlyValue()).isEqualTo(7L);
+
+      Page page = Page.read("docs/sql.md").replacing("FROM tables", "FROM days");
+      assertThat(trino.execute(DAYS + page.examples("sql").getFirst()).getMaterializedRows())
+          .map(MaterializedRow::getFields)
+          .containsExactlyInAnyOrderElementsOf(usersByCampaignInDuckDb());
 
       // With no ordered aggregate beside them, their states travel between stages.
       String inStages =

@@ -5,10 +5,10 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Numbering;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers one column's groups from 0 as they are met. Finding one that is known takes no lock. */
@@ -16,19 +16,14 @@ final class Groups implements Numbering {
   /** Each may be a file. */
   static final int MOST = 1_000_000;
 
-  private static final int PAGE_NAMES = 1 << 13;
-
   private final Synonyms synonyms;
   private final String option;
-  private final NameTable bySpelling = new NameTable(this::addSpelling);
+  private final NameTable bySpelling = new NameTable();
 
   /** Only where a group may have several spellings. */
-  private final Map<String, Integer> byName = new ConcurrentHashMap<>();
+  private final Map<String, Integer> byName = new HashMap<>();
 
-  /** Names by number, in pages. They are read only once the threads that add them have ended. */
-  private final Map<Integer, byte[] @Nullable []> pages = new ConcurrentHashMap<>();
-
-  private final AtomicInteger count = new AtomicInteger();
+  private final List<byte @Nullable []> names = new ArrayList<>();
   private volatile int nullNumber = -1;
 
   Groups(Synonyms synonyms, String option) {
@@ -42,12 +37,39 @@ final class Groups implements Numbering {
 
   @Override
   public int numberOf(Strings values, int row) {
-    return bySpelling.numberOf(values, row);
+    int known = bySpelling.find(values, row);
+    return known != NameTable.ABSENT ? known : add(values, row);
   }
 
   @Override
   public void numberAll(Strings values, int[] into, int at) {
-    bySpelling.numberAll(values, into, at);
+    bySpelling.findAll(values, into, at);
+    for (int row = 0; row < values.count(); row++) {
+      if (values.isNull(row)) {
+        into[at + row] = NULL;
+      } else if (into[at + row] == NameTable.ABSENT) {
+        addAbsent(values, row, into, at);
+      }
+    }
+  }
+
+  /** At first all threads meet many new names, so each takes the lock once for its batch. */
+  private synchronized void addAbsent(Strings values, int from, int[] into, int at) {
+    for (int row = from; row < values.count(); row++) {
+      if (into[at + row] == NameTable.ABSENT && !values.isNull(row)) {
+        into[at + row] = add(values, row);
+      }
+    }
+  }
+
+  private synchronized int add(Strings values, int row) {
+    int number = bySpelling.find(values, row);
+    if (number == NameTable.ABSENT) {
+      int start = values.start(row);
+      number = addSpelling(Arrays.copyOfRange(values.bytes(), start, start + values.length(row)));
+      bySpelling.put(values, row, number);
+    }
+    return number;
   }
 
   private int addSpelling(byte[] spelling) {
@@ -69,37 +91,24 @@ final class Groups implements Numbering {
   }
 
   private int addGroup(byte @Nullable [] name) {
-    int number = count.getAndIncrement();
-    if (number >= MOST) {
+    if (names.size() == MOST) {
       throw PermacodeException.invalid(
           "There are over %,d groups in one column. Check --by.".formatted(MOST));
     }
-    pageOf(number)[number % PAGE_NAMES] = name;
-    return number;
+    names.add(name);
+    return names.size() - 1;
   }
 
-  private List<byte @Nullable []> names() {
-    List<byte @Nullable []> names = new ArrayList<>(count());
-    for (int number = 0; number < count(); number++) {
-      names.add(pageOf(number)[number % PAGE_NAMES]);
-    }
-    return names;
-  }
-
-  private byte[] @Nullable [] pageOf(int number) {
-    return pages.computeIfAbsent(number / PAGE_NAMES, _ -> new byte[PAGE_NAMES][]);
-  }
-
-  void checkSpellings() {
-    synonyms.checkNames(names(), option);
+  synchronized void checkSpellings() {
+    synonyms.checkNames(names, option);
   }
 
   /** By number. */
-  List<Label> labels() {
-    return Label.ranked(names());
+  synchronized List<Label> labels() {
+    return Label.ranked(names);
   }
 
-  int count() {
-    return count.get();
+  synchronized int count() {
+    return names.size();
   }
 }

@@ -4,22 +4,16 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.formats.Numbering;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 
 /**
- * A number for each name, in flat arrays, which miss the processor's cache far less than a map's
- * objects do. Finding takes no lock. At first all threads meet many new names, so the table is in
- * stripes, which each have their own.
+ * A number for each name, in two flat arrays, which miss the processor's cache far less than a
+ * map's objects do. One thread at a time may put, while any others find.
  */
 final class NameTable {
-  private static final int ABSENT = -2;
-  private static final int STRIPES = 64;
+  static final int ABSENT = -2;
 
   private static final int MOST_BYTES = 1 << 30;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -49,51 +43,28 @@ final class NameTable {
   }
 
   private final KeyedHash hasher = new KeyedHash(ThreadLocalRandom.current().nextLong(), Long.SIZE);
-  private final Stripe[] stripes =
-      Stream.generate(Stripe::new).limit(STRIPES).toArray(Stripe[]::new);
-  private final AtomicLong totalBytes = new AtomicLong();
-  private final ToIntFunction<byte[]> numberOfNew;
+  private volatile Content content = new Content(new AtomicLongArray(4096), new byte[4096]);
+  private int count;
+  private int usedBytes;
 
-  /** {@code numberOfNew} is asked once for each name, by any thread. */
-  NameTable(ToIntFunction<byte[]> numberOfNew) {
-    this.numberOfNew = numberOfNew;
+  int find(Strings names, int row) {
+    return find(content, hasher.of(names, row), names, row);
   }
 
-  int numberOf(Strings names, int row) {
-    long hash = hasher.of(names, row);
-    Stripe stripe = stripeOf(hash);
-    int number = find(stripe.content, hash, names, row);
-    return number != ABSENT ? number : stripe.add(hash, names, row);
-  }
-
-  /** Writes each row's number from {@code at} on. */
-  void numberAll(Strings names, int[] into, int at) {
+  /** Writes each row's number from {@code at} on. Null rows are taken for empty ones. */
+  void findAll(Strings names, int[] into, int at) {
+    Content known = content;
     long[] hashes = hasher.ofAll(names);
     // These two loops only fetch what the third needs. With no branch, their misses overlap.
     for (int row = 0; row < hashes.length; row++) {
-      into[at + row] = (int) stripeOf(hashes[row]).content.slotOf(hashes[row], 0);
+      into[at + row] = (int) known.slotOf(hashes[row], 0);
     }
     for (int row = 0; row < hashes.length; row++) {
-      into[at + row] = stripeOf(hashes[row]).content.entries[into[at + row]];
+      into[at + row] = known.entries[into[at + row]];
     }
     for (int row = 0; row < hashes.length; row++) {
-      into[at + row] = find(stripeOf(hashes[row]).content, hashes[row], names, row);
+      into[at + row] = find(known, hashes[row], names, row);
     }
-    numberNewAndNull(hashes, names, into, at);
-  }
-
-  private void numberNewAndNull(long[] hashes, Strings names, int[] into, int at) {
-    for (int row = 0; row < hashes.length; row++) {
-      if (names.isNull(row)) {
-        into[at + row] = Numbering.NULL;
-      } else if (into[at + row] == ABSENT) {
-        into[at + row] = stripeOf(hashes[row]).add(hashes[row], names, row);
-      }
-    }
-  }
-
-  private Stripe stripeOf(long hash) {
-    return stripes[(int) hash & (STRIPES - 1)];
   }
 
   private static int find(Content known, long hash, Strings names, int row) {
@@ -110,56 +81,43 @@ final class NameTable {
     return ABSENT;
   }
 
-  private final class Stripe {
-    volatile Content content = new Content(new AtomicLongArray(64), new byte[64]);
-    private int count;
-    private int usedBytes;
+  /** The name must be absent. */
+  void put(Strings names, int row, int number) {
+    int start = usedBytes + HEADER_BYTES;
+    int length = names.length(row);
+    makeRoom(start + length + 1);
+    Content known = content;
+    Bytes.setInt(known.entries, usedBytes, number);
+    Bytes.setInt(known.entries, start - Integer.BYTES, length);
+    System.arraycopy(names.bytes(), names.start(row), known.entries, start, length);
+    known.place((hasher.of(names, row) & TOP_HALF) | start);
+    usedBytes = start + length;
+    count++;
+  }
 
-    synchronized int add(long hash, Strings names, int row) {
-      int number = find(content, hash, names, row);
-      if (number == ABSENT) {
-        int start = names.start(row);
-        byte[] name = Arrays.copyOfRange(names.bytes(), start, start + names.length(row));
-        number = numberOfNew.applyAsInt(name);
-        put(hash, name, number);
-      }
-      return number;
+  /** Both arrays are replaced together, so that no reader has a slot without its entry. */
+  private void makeRoom(int bytes) {
+    if (bytes > MOST_BYTES) {
+      throw PermacodeException.invalid(
+          "The groups' names in one column take over 1 GiB. Check --by.");
     }
-
-    private void put(long hash, byte[] name, int number) {
-      if (totalBytes.addAndGet(HEADER_BYTES + name.length) > MOST_BYTES) {
-        throw PermacodeException.invalid(
-            "The groups' names in one column take over 1 GiB. Check --by.");
-      }
-      int start = usedBytes + HEADER_BYTES;
-      makeRoom(start + name.length + 1);
-      Content known = content;
-      Bytes.setInt(known.entries, usedBytes, number);
-      Bytes.setInt(known.entries, start - Integer.BYTES, name.length);
-      System.arraycopy(name, 0, known.entries, start, name.length);
-      known.place((hash & TOP_HALF) | start);
-      usedBytes = start + name.length;
-      count++;
-    }
-
-    /** Both arrays are replaced together, so that no reader has a slot without its entry. */
-    private void makeRoom(int bytes) {
-      Content old = content;
-      int slots = old.slots.length();
-      boolean isCrowded = 2 * count >= slots;
-      boolean isFull = bytes > old.entries.length;
-      if (isCrowded || isFull) {
-        Content larger =
-            new Content(
-                new AtomicLongArray(isCrowded ? 2 * slots : slots),
-                isFull ? Arrays.copyOf(old.entries, 2 * bytes) : old.entries);
-        for (int index = 0; index < slots; index++) {
-          if (old.slots.get(index) != 0) {
-            larger.place(old.slots.get(index));
-          }
+    Content old = content;
+    int slots = old.slots.length();
+    boolean isCrowded = 2 * count >= slots;
+    boolean isFull = bytes > old.entries.length;
+    if (isCrowded || isFull) {
+      Content larger =
+          new Content(
+              new AtomicLongArray(isCrowded ? 2 * slots : slots),
+              isFull
+                  ? Arrays.copyOf(old.entries, (int) Math.min(MOST_BYTES, 2L * bytes))
+                  : old.entries);
+      for (int index = 0; index < slots; index++) {
+        if (old.slots.get(index) != 0) {
+          larger.place(old.slots.get(index));
         }
-        content = larger;
       }
+      content = larger;
     }
   }
 }

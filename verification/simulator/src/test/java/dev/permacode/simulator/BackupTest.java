@@ -139,6 +139,18 @@ class BackupTest extends ScriptedCluster {
   }
 
   @Test
+  void aRestoreCarriesOnWithATryThatBeginsAtTheSameMoment() {
+    load(IDS, "apple");
+    call(this::backUp);
+    call(it -> it.drop(IDS));
+
+    List<CompletableFuture<Summary>> tries =
+        IntStream.range(0, 4).mapToObj(_ -> scene.new Client().start(this::restoreNewest)).toList();
+
+    assertThat(tries).allMatch(each -> scene.finish(each).join().size() == 1);
+  }
+
+  @Test
   void anOvertakenRunLeavesNoFiles() {
     load(IDS, "apple");
     assertThat(backUpOvertakenBy(it -> eraseAndBackUp(it, "apple"))).isCompletedExceptionally();

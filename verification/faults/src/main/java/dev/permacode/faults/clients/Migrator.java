@@ -4,6 +4,7 @@ import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Import;
 import dev.permacode.client.Origin;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
@@ -88,6 +89,7 @@ final class Migrator {
     private long[] codes;
 
     private boolean erased;
+    private boolean mayExist;
 
     Table() {
       codes = random.longs(imported, 1, random.nextBoolean() ? 2 : 5).toArray();
@@ -99,7 +101,14 @@ final class Migrator {
     }
 
     private void create() {
-      library.permacode.create(name, DictionaryOptions.defaults().withShards(3));
+      try {
+        library.permacode.create(name, DictionaryOptions.defaults().withShards(3));
+      } catch (PermacodeException e) {
+        mayExist |= e.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN;
+        if (!mayExist || e.kind() != PermacodeException.Kind.EXISTS) {
+          throw e;
+        }
+      }
     }
 
     private void importPairs() {

@@ -57,9 +57,24 @@ It stayed because a question over weeks has many cells in each set. The row with
 | Users in Spark SQL | | 1.02 | 12.5 | 10 |
 
 Both questions take about a thirtieth of DuckDB's core-seconds. They miss on wall time because a count of almost nothing takes 0.15 to 0.17 s, which is all that 20 times allows at this size.
-Larger days should pass, but that is **not measured**: the run of 30 days of 17 million rows stalled in a load, most likely on the bug that 5a672db4 fixed.
+With 30 days of 17 million rows both pass (fa284aab, three runs of `--scale 0.2 --runs 1`). Users took 0.431, 0.415 and 0.422 s against 20.1, 10.4 and 10.5, which is **25 times** by the medians.
+Retention took 0.488, 0.472 and 0.489 against 19.2, 16.1 and 15.9, or **33 times**.
 
-For `bitmap`, the last profile has a fifth in finding names, a tenth in dealing, and a tenth in Snappy. Its gain on 32 cores is far below that on 4, and was not profiled there.
+### `bitmap` in 200,000 groups
+
+Of 14 core-s on 4 cores, 3.2 find names, 1.6 deal rows and 1.6 are Zstandard's. The first two are mostly misses of the processor's cache, by the look of their loops.
+
+**A wrong guess:** that 32 threads wait long at the one lock for new names. A table in 64 stripes (a8c9860e) gained a twentieth of the time for a sixth more core-seconds, and on 4 cores its lookups were slower, so it was removed.
+These are in turns on a quiet 32-core EPYC, for 83 million rows from pyarrow, each from five warm commands. The counts were equal.
+
+| | Seconds, median | Core-seconds, mean |
+|---|---|---|
+| One lock (kept) | 1.07, 1.11, 1.05 | 20.5, 20.9, 19.7 |
+| Stripes | 1.04, 1.07, 0.94 | 24.3, 25.4, 22.6 |
+
+With stripes, `bin/bench counts --days 2 --campaigns 200000` gave 1.09 s (1.12) against DuckDB's 2.42 (5.16), or 2.2 times. The kept code was not run against DuckDB again: its figure stays 1.9, and these ratios put it at 2.0 to 2.2.
+
+Pages with no checksum, as pyarrow writes them, spent 2.5 more core-s on their bounds, since names like `campaign-7` share their first eight bytes. Comparing what follows the shared start made that about 1 (one profile each).
 
 ## Our Roaring against the library's
 
@@ -91,12 +106,27 @@ Its share of the Java client's rate, on one stream with TLS, from `bin/bench gat
 | 83,000 | 32, idle | 97% | 103% | 45% |
 | 16.6 million | 4, busy | 61% | 55% | 107% |
 
-The target of 60% is for the large input on 32 cores, whose run met the same stall. Expect the old miss there ([30 to 47%](gateway.md#speed)), since nothing on that path was changed for it.
-On a busy machine, for 4 million rows, Python's thread took 0.25 core-s and the gateway's one network thread 0.26, while the Java client uses every core.
+On a large input and 32 cores one stream misses the target of 60%, as its floor does. The package now [uses four](gateway.md#one-call-on-several-connections).
 Fixed-width cells, and gRPC's options for larger frames and reads, gained nothing above the noise. Batches of 4 MiB saved Python's thread a fifth or more in two noisy runs, with no sure gain in wall time, and were not kept.
+
+## The other parts, small and large
+
+Seconds on 4 cores of a busy machine, which one node shared: the median (and the worst) of three, one part after the other. There were four days, 1,000 skewed campaigns and 2 million UUIDs.
+The first five rows' counts were equal to DuckDB's on the strings, and Spark's lookups to the stored cells. Only the commands include a start.
+
+| | 40,000 rows | 20 million |
+|---|---|---|
+| Users by campaign in DuckDB, on the strings | 0.02 (0.03) | 1.42 (1.80) |
+| On the codes, with labels | 0.02 (0.03) | 0.62 (0.67) |
+| In ClickHouse, from tables | 0.01 (0.08) | 0.23 (0.32) |
+| `bitmap` rolls the days up | 0.16 (0.23) | 0.28 (0.31) |
+| `decode` of those who came back: 392, and 1.2 million | 0.14 (0.14) | 0.28 (0.35) |
+| `permacode_encode` of every row in Spark | 0.44 (0.47) | 5.8 (6.2) |
+| `permacode_decode` | 0.51 (0.52) | 8.3 (8.5) |
+
+Trino was timed only on rows that it generated, making the days' bitmaps and then merging them. That took 0.20 s (0.23) for 40,000 rows and 2.5 (3.5) for 10 million, against 0.13 and 1.6 for its own
+`count(DISTINCT)` of the codes, with equal totals. So bitmaps pay there only once they are stored. No test has Trino read a table's Parquet files.
 
 ## Next
 
-- Run `bin/bench counts --nodes 1 --dictionary 10000000 --days 30 --scale 0.2`, and `bin/bench gateway --tls --dictionary 10000000 --scale 0.2`, on 32 cores.
 - A count reads its manifests on one core, and starts fresh threads for each of its steps.
-- The package could split a large table over several connections. A load's parts wait for each other, so that needs care with `--calls`.

@@ -103,6 +103,40 @@ what a decode answers, against 0.7 s here.
 Not tried: looking rows up while later ones are still arriving. It could hide at most the 0.1 to 0.2 s between the last row and the first
 code.
 
+## One call on several connections
+
+The Python package was to reach 60% of the Java client's rate on one TLS stream. These are its shares on a quiet 32-core EPYC (family 25), for 16.6 million UUIDs.
+Each is from one run of [the page's command](../docs/gateway.md#speed), which alternates the two clients three times. The rows are from two machines of that kind.
+
+| | Load | Encode | Decode |
+|---|---|---|---|
+| One stream (fa284aab) | 0.26, 0.32, 0.31 | 0.24, 0.21, 0.21 | 0.45, 0.41, 0.44 |
+| Four streams | 0.53, 0.60, 0.48 | 0.29, 0.34, 0.32 | 0.64, 0.57, 0.61 |
+
+On the second machine, today's code with `--streams 1` took 1.90 and 1.59 s to load, 1.42 and 1.46 to encode, and 3.36 and 2.79 to decode, against 0.92, 0.63 and 1.17 with four.
+A time limit ended that run after two turns, and two of its Java decodes took about 3 s for no known reason, so its decodes are doubtful.
+
+**The floor.** `bench/flight_floor.py` moves the same bytes on one TLS stream to a pyarrow server that does nothing. After the first call, an encode's took 0.94 to 1.08 s and a decode's 1.32 to 1.41.
+The target allows 0.76 s for a load, 0.34 for an encode and 1.2 for a decode. Python's own thread alone needs 0.64 s, so no server can meet it for an encode on one stream.
+
+| Option | |
+|---|---|
+| Parts of a load, and separate reads (what `--streams` was in the table above) | Parts wait for each other, so they stall beyond `--calls`. Rows' indexes, the share of invalid rows and "the newest version" would each hold for one part |
+| Further streams that come first, and wait for their call | They would hold messages without a turn |
+| **Tickets** | Chosen. It stays one call, with one turn, load, snapshot and outcome |
+
+1. The request has `"streams": N`. Once the call has its turn, the gateway sends N - 1 tickets as one metadata message, with spaces between.
+2. The client opens a `DoExchange` for each, with the header `permacode-ticket` and the same credential, and reads one metadata message. If that fails, as when a balancer picks another gateway, the package starts again on one stream.
+3. Each stream has the schema, every Nth batch, and for a load `commit`. So a client that loses one commits nothing.
+4. The answer comes in the same way, and all streams must be read at once. All end with one status.
+
+That left the call's own thread, which spent half of its time on the rows' offsets. Copying them at once took it from 0.35-0.41 to 0.17-0.24 core-s (four calls each, on 4 busy cores).
+
+An encode still misses by half, and was not profiled on 32 cores. On 4, Python takes about 0.9 core-s and the gateway's network threads 0.8, each over four threads, beside that one thread.
+Each of those is as long as Java's whole encode, and nothing is looked up until the rows have come. Next: more streams, which need a smaller limit on a message, and copying in the lanes.
+
+A surprise: pyarrow's `read_all` raises `KeyboardInterrupt` in the main thread when its stream is cancelled. The package reads batch by batch.
+
 ## JSON calls of 20,000 rows
 
 They were once seen to cost 15 times Flight's core-seconds. These are nanoseconds of the gateway's processor time a row, for 2 million UUIDs in the last three of seven rounds, taken in turns on four cores of a busy machine. Every answer was checked.
@@ -115,4 +149,9 @@ They were once seen to cost 15 times Flight's core-seconds. These are nanosecond
 | **JSON as a stream** | 529, 459, 465 | 500, 552, 494 | 823; 855 |
 
 So most of the gap is the size of the call, not its format. A ratio like 15 appeared only in a gateway's first hundred JSON calls, at 2,700, while it compiles. The tree was a wrong guess: it had 60% of the samples, and removing it gained a sixth.
-`bin/bench gateway --small-rows 20000` prints the gateway's time for each call.
+`bin/bench gateway --small-rows 20000` prints the gateway's time for each call. On the quiet 32 cores, with TLS at fa284aab, three runs' medians were:
+
+| JSON; Flight | Load | Encode | Decode |
+|---|---|---|---|
+| The caller's ms | 66, 73, 67; 55, 65, 57 | 28.5, 27.5, 26; 22.1, 25.7, 21.3 | 26.2, 26, 23.5; 16.3, 20.2, 16.8 |
+| The gateway's core-ms | 37.6, 39, 29; 25.5, 28.4, 27.5 | 19.6, 20, 17.9; 15.6, 18.6, 14.6 | 22.1, 20.8, 22.8; 9.9, 12, 11.4 |

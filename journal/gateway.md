@@ -121,7 +121,7 @@ The target allows 0.76 s for a load, 0.34 for an encode and 1.2 for a decode. Py
 
 | Option | |
 |---|---|
-| Parts of a load, and separate reads (what `--streams` was in the table above) | Parts wait for each other, so they stall beyond `--calls`. Rows' indexes, the share of invalid rows and "the newest version" would each hold for one part |
+| Parts of a load, and separate reads (what `--streams` was [before](#speed)) | Parts wait for each other, so they stall beyond `--calls`. Rows' indexes, the share of invalid rows and "the newest version" would each hold for one part |
 | Further streams that come first, and wait for their call | They would hold messages without a turn |
 | **Tickets** | Chosen. It stays one call, with one turn, load, snapshot and outcome |
 

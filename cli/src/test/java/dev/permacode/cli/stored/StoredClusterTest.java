@@ -18,6 +18,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -109,7 +111,18 @@ final class StoredClusterTest {
     }
   }
 
-  /** Each time, all nodes die as soon as one more of the first node's files has been rewritten. */
+  private static void startAndKillWhen(TestCluster cluster, Callable<Boolean> due)
+      throws Exception {
+    cluster.start("--no-wait").succeeded();
+    Cli.waitUntil(due);
+    cluster.signal("KILL", 0, 1, 2);
+    for (int node = 0; node < StoredCluster.NODES; node++) {
+      long pid = cluster.pid(node);
+      Cli.waitUntil(() -> !TestCluster.isRunning(pid));
+    }
+  }
+
+  /** All nodes die each time that the first has rewritten a file, and when it begins its index. */
   @ParameterizedTest
   @ValueSource(strings = {"1", "2", "3", "3-0.4.0"})
   void itsFirstStartMayBeKilled(String format) throws Exception {
@@ -119,19 +132,16 @@ final class StoredClusterTest {
       for (String name : List.of("catalog/voters", "catalog/log", "data/identity")) {
         Path file = cluster.folder().resolve("node-0").resolve(name);
         Path old = stored.cluster().resolve("node-0").resolve(name);
-        cluster.start("--no-wait").succeeded();
-        Cli.waitUntil(
+        startAndKillWhen(
+            cluster,
             () -> Files.exists(file) && (Files.notExists(old) || Files.mismatch(old, file) >= 0));
-        cluster.signal("KILL", 0, 1, 2);
-        for (int node = 0; node < StoredCluster.NODES; node++) {
-          long pid = cluster.pid(node);
-          Cli.waitUntil(() -> !TestCluster.isRunning(pid));
-        }
         // Earlier releases go by this label, and refuse the folder.
         assertThat(cluster.folder().resolve("node-0/catalog/voters"))
             .content(StandardCharsets.ISO_8859_1)
             .startsWith("PCVOTER4");
       }
+      File data = cluster.folder().resolve("node-0/data").toFile();
+      startAndKillWhen(cluster, () -> data.list((_, name) -> name.contains(".index")).length > 0);
       start(stored, cluster);
       try (Permacode client = Permacode.connect(cluster.address())) {
         assertThat(client.upgrade()).isEqualTo(FormatLevel.newest());

@@ -31,6 +31,8 @@ public final class Finder {
   private @Nullable Lookup second;
 
   private final int batch;
+  private long[] roomForTerms = {};
+  private int[] roomForMisses = {};
 
   /** The strings {@code from} to {@code to}, which are all of this shard. */
   public record Part(int shard, Chain chain, int from, int to) {}
@@ -63,11 +65,11 @@ public final class Finder {
     /** For each string that the second search found absent, its digest term. */
     private final long[] terms;
 
-    private Found(long[] codes, long[] terms, Checked checked) {
+    private Found(long[] codes, long[] terms, int[] misses, Checked checked) {
       this.codes = codes;
       this.terms = terms;
       this.checked = checked;
-      this.misses = new int[codes.length];
+      this.misses = misses;
       int count = 0;
       for (int i = 0; i < codes.length; i++) {
         misses[count] = i;
@@ -78,7 +80,8 @@ public final class Finder {
 
     /** The outcome for just these of the strings, in this order. */
     public Found select(int[] indexes) {
-      return new Found(select(codes, indexes), select(terms, indexes), checked);
+      return new Found(
+          select(codes, indexes), select(terms, indexes), new int[indexes.length], checked);
     }
 
     private static long[] select(long[] all, int[] indexes) {
@@ -120,7 +123,8 @@ public final class Finder {
 
   /**
    * Looks for strings of one shard among the codes up to {@code size}, and again for those that it
-   * doesn't find (R4). They may come in any order, but segment order is the fastest.
+   * doesn't find (R4). They may come in any order, but segment order is the fastest. The outcome
+   * lasts until the next call.
    */
   public Found findNew(int shard, Chain chain, long size, OpenBlock strings, long[] hashes) {
     // Taken first, so that it is closed if the search proves wrong.
@@ -128,7 +132,7 @@ public final class Finder {
     List<Part> all = List.of(new Part(shard, chain, 0, hashes.length));
     long[] codes = find(all, size, strings, hashes, recent);
     SecondSearch search = new SecondSearch(holdings.spec(), holdings.shard(shard), chain, size);
-    Found found = new Found(codes, new long[codes.length], new Checked(size, search.count()));
+    Found found = listMisses(codes, new Checked(size, search.count()));
     Misses misses = new Misses(secondHash, strings, hashes, found.misses);
     // Before the search: a key that changes in the list after this has no term, or the wrong one.
     noteTerms(found, misses);
@@ -141,6 +145,15 @@ public final class Finder {
   Finder inBackground() {
     first.priority = Priority.UPKEEP;
     return this;
+  }
+
+  private Found listMisses(long[] codes, Checked checked) {
+    if (roomForTerms.length < codes.length) {
+      roomForTerms = new long[codes.length + codes.length / 8];
+      roomForMisses = new int[roomForTerms.length];
+    }
+    Arrays.fill(roomForTerms, 0, codes.length, 0);
+    return new Found(codes, roomForTerms, roomForMisses, checked);
   }
 
   private void noteTerms(Found found, Misses misses) {

@@ -6,7 +6,6 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.HeldPages;
-import dev.permacode.storage.index.MergeRule;
 import dev.permacode.storage.index.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -194,7 +193,7 @@ public final class Finder {
           int room = batch;
           for (Part part : parts) {
             ShardIndex.View view = viewOf(part, size);
-            noteSearch(part, view, hashes);
+
             for (int from = part.from, step; from < part.to; from += step) {
               step = Math.min(room, part.to - from);
               together.add(new FirstSearch.Part(view, from, from + step));
@@ -235,21 +234,6 @@ public final class Finder {
             search.confirmMisses(misses, from, from + step, view, lookup);
           }
         });
-  }
-
-  private void noteSearch(Part part, ShardIndex.View view, long[] hashes) {
-    if (part.from < part.to) {
-      int shards = holdings.spec().shards();
-      long span =
-          Math.abs(
-              KeyedHash.placeInRange(hashes[part.to - 1], shards)
-                  - KeyedHash.placeInRange(hashes[part.from], shards));
-      holdings
-          .shard(part.shard)
-          .index
-          .searchedKeys
-          .addAndGet(MergeRule.asScatteredKeys(view.runs(), part.to - part.from, span));
-    }
   }
 
   private ShardIndex.View viewOf(Part part, long size) {

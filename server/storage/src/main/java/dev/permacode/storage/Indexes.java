@@ -167,6 +167,7 @@ final class Indexes {
 
   /** For a search of so many keys. It first builds any missing runs that are worth their time. */
   View viewFor(ShardHolding shard, Chain chain, long size, int keys) {
+    shard.index.searchedKeys.addAndGet(keys);
 
     View view = shard.index.view(spec, chain);
     long missing = view.covered() == view.ranks().count() ? 0 : view.unindexed(size);

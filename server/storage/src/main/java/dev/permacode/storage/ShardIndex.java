@@ -37,7 +37,7 @@ final class ShardIndex {
   /** What searches have spent for want of the next run, in strings that could have been indexed. */
   final AtomicLong bareWork = new AtomicLong();
 
-  /** Its searches since its runs were last merged: see {@link MergeRule#asScatteredKeys}. */
+  /** How many keys it has been searched for since its runs were last merged. */
   final AtomicLong searchedKeys = new AtomicLong();
 
   private volatile List<Run> runs = List.of();

@@ -23,35 +23,18 @@ public final class MergeRule {
 
   public static final int LARGE = 1 << 22;
 
-  /** Merging so many entries takes as long as probing one more run for a scattered key. */
+  /**
+   * A shard is <em>quiet</em> if a merge has more entries than this for each key searched for. It
+   * is then merged a quarter as often.
+   */
   private static final int ENTRIES_PER_KEY = 8;
-
-  /** Keys that share their pages go through so many keys or entries in that time. */
-  private static final int DENSE_PER_SCATTERED = 128;
-
-  /** A shard whose searches would gain little is merged up to so many times less often. */
-  private static final int MOST_DELAY = 4;
 
   private MergeRule() {}
 
   /**
-   * What each further run costs a search, in keys that each read a page of their own.
-   *
-   * @param span from the keys' lowest fingerprint to their highest
-   */
-  public static long asScatteredKeys(List<Run> runs, int keys, long span) {
-    if (runs.size() < 2) {
-      return 0;
-    }
-    long usualRun = (runs.getLast().endRank() - runs.getFirst().endRank()) / (runs.size() - 1);
-    long entries = (usualRun * span) >>> Integer.SIZE;
-    return Math.min(keys, 1 + Math.max(keys, entries) / DENSE_PER_SCATTERED);
-  }
-
-  /**
    * Two or more neighbours, or none.
    *
-   * @param searchedKeys the shard's searches since its last merge, {@link #asScatteredKeys}
+   * @param searchedKeys how many the shard has been searched for since its last merge
    */
   public static List<Run> choose(List<Run> runs, long searchedKeys) {
     for (int i = 0; i < runs.size() - 1; i++) {
@@ -63,9 +46,9 @@ public final class MergeRule {
     return List.of();
   }
 
-  private static double ratioOf(Run run, double delay) {
+  private static double ratioOf(Run run, boolean quiet) {
     double spread = 1 + (Digests.mix(run.digest()) >>> 54) / 512.0;
-    return spread * (run.count() < SMALL || run.count() >= LARGE ? 0.3 : 2 * delay);
+    return spread * (run.count() < SMALL || run.count() >= LARGE ? 0.3 : quiet ? 8 : 2);
   }
 
   private static List<Run> fitting(List<Run> runs) {
@@ -81,8 +64,7 @@ public final class MergeRule {
 
   private static boolean isDue(List<Run> runs, long searchedKeys) {
     long later = runs.stream().skip(1).mapToLong(Run::count).sum();
-    double delay =
-        Math.clamp((double) later / ENTRIES_PER_KEY / (searchedKeys + 1.0), 1, MOST_DELAY);
-    return later + FEW_ENTRIES >= ratioOf(runs.getFirst(), delay) * runs.getFirst().count();
+    boolean quiet = later / ENTRIES_PER_KEY > searchedKeys;
+    return later + FEW_ENTRIES >= ratioOf(runs.getFirst(), quiet) * runs.getFirst().count();
   }
 }

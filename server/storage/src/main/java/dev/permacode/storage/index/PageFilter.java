@@ -6,7 +6,7 @@ package dev.permacode.storage.index;
  */
 final class PageFilter {
   /** With fewer, too many keys pass. */
-  static final int LEAST_LOW_BITS = 14;
+  static final int LEAST_LOW_BITS = 13;
 
   private static final int SLOTS = 1 << LEAST_LOW_BITS;
 

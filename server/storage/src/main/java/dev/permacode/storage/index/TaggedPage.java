@@ -20,7 +20,7 @@ final class TaggedPage {
   /**
    * A load has so many keys for each entry of a smaller run that a {@link PageFilter} is quicker.
    */
-  static final int LEAST_RUN = 1 << 18;
+  static final int LEAST_RUN = 740_000;
 
   /** The pages of larger ones would have more than the most entries. */
   private static final int LARGEST_RUN = 1 << 22;

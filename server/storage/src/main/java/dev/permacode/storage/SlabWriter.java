@@ -135,7 +135,8 @@ final class SlabWriter {
     write(new byte[(int) (-length & (Pages.DATA_BYTES - 1))]);
     int pagesLeft = (int) (header.pages() % Pages.PER_EXTENT);
     if (pagesLeft > 0) {
-      appendExtent(pagesLeft);
+      extent = Arrays.copyOf(extent, pagesLeft * Pages.STORED_BYTES);
+      appendExtent();
     }
     return pack.add(header, extents.build().toArray(), check);
   }
@@ -143,7 +144,7 @@ final class SlabWriter {
   private void write(byte[] bytes) {
     int wanted = (int) Math.min(Pages.PER_EXTENT, ((length + bytes.length) >>> Pages.SHIFT) + 1);
     if (extent.length < wanted * Pages.STORED_BYTES) {
-      extent = Arrays.copyOf(extent, Math.min(Pages.PER_EXTENT, 8 * wanted) * Pages.STORED_BYTES);
+      extent = Arrays.copyOf(extent, Math.min(Pages.PER_EXTENT, 2 * wanted) * Pages.STORED_BYTES);
     }
     for (int done = 0; done < bytes.length; ) {
       long page = length >>> Pages.SHIFT;
@@ -156,13 +157,13 @@ final class SlabWriter {
       if (used + step == Pages.DATA_BYTES) {
         Pages.seal(extent, pageStart, salt, page);
         if ((page + 1) % Pages.PER_EXTENT == 0) {
-          appendExtent(Pages.PER_EXTENT);
+          appendExtent();
         }
       }
     }
   }
 
-  private void appendExtent(int pages) {
-    extents.add(pack.append(extent, pages * Pages.STORED_BYTES));
+  private void appendExtent() {
+    extents.add(pack.append(extent, extent.length));
   }
 }

@@ -50,6 +50,9 @@ public final class Inputs extends Scenario {
   @Option(names = "--runs", description = "Of each. Default: 3.")
   private int runs = 3;
 
+  @Option(names = "--small-files", description = "How many. Default: 20,000 times the scale.")
+  private int smallFiles;
+
   @Mixin private Rival rival = new Rival();
 
   @Override
@@ -96,11 +99,12 @@ public final class Inputs extends Scenario {
     return figures;
   }
 
-  private static Input write(Work work, Lab lab) throws IOException {
+  private Input write(Work work, Lab lab) throws IOException {
     Traffic usual = lab.traffic();
     int files =
         switch (work) {
-          case SMALL_FILES -> (int) Math.ceil(SMALL_FILES * usual.scale());
+          case SMALL_FILES ->
+              smallFiles > 0 ? smallFiles : (int) Math.ceil(SMALL_FILES * usual.scale());
           case ONE_FILE -> 1;
           default -> usual.files();
         };

@@ -83,3 +83,30 @@ What is left, largest first:
 - **Only as many files are opened or written at once as there are cores,** and folders are listed one by one. With AWS's round trips that will cost far more than here.
 - **The launcher can't see an S3 input's size,** so a small load pays for the optimising compiler.
 - **A file is fetched twice,** to load it and to write it, and over plain HTTP the SDK hashes every part that it sends.
+
+## The hour in a worker
+
+On 32 cores of Zen 3 at 740adf3c, in turns, with every code checked:
+
+| | Six hours, s | Prepare | Read | Join and commit | Write | Worker's core-s |
+|---|---|---|---|---|---|---|
+| Local | 1.92, 1.39, 1.56, 1.47, 1.45, 1.42 | 0.02 | 0.34 | 0.84 | 0.14 | 16.5 |
+| MinIO | 2.10, 2.17, 2.14, 1.95, 2.11, 2.17 | 0.08 | 0.64 | 0.89 | 0.33 | 21.3 |
+
+That is 1.45 times, where it was 1.8, and the goal is 1.3. MinIO shares the cores and the disk. At a twentieth of the size, on four cores, seven hours gave 0.82 s (worst 0.97) against 0.65 (1.06), or 1.26 times.
+There curl took 0.06 s to get the input, which is what reading loses, and 0.045 s to put the output, which is half of what writing loses. The rest is requests in turn.
+
+**`store_s` was wrong at first.** One curl, which has one thread and saved what it fetched, took 11.6 s at full size: five times the whole load. That would have met the goal falsely. There is now a curl for each core, and it keeps nothing.
+
+| Change | Its effect, on four busy cores |
+|---|---|
+| A worker makes 150 rounds of requests of a stand-in, and one of each root | With the next two: a worker's first load of 1,000 rows in S3 took 1.07, 1.24 and 1.30 s, and now 0.41, 0.43 and 0.43. It costs 10 core-seconds at the start |
+| One listing rules out a folder's records; a status's two requests go together | A trace had 32 requests in turn before the first byte. About 10 are left, with the next |
+| The output is [opened beside the read](several-columns.md#writing-before-the-commit) | Preparing, for both: 0.12 to 0.17 s, then 0.04 to 0.06 |
+| Pieces of 4 MiB, from a pool | MinIO's core-seconds for 133 MB: 0.33 to 0.39, then 0.23 to 0.26, with the fewer listings |
+
+The stand-in took 22 s at first, as each answer waited for a delayed acknowledgement. The warm-up was not tried on many machines.
+
+Left: a large file's upload and first ticket could begin during the join, and a writer need not read its own tickets back. Each is about 30 ms by the trace.
+
+**A large first write was no probe.** A store refuses it by hanging up, so a backup failed with no fault. An empty object beside it is now the probe.

@@ -9,7 +9,7 @@ The cache, the index, the stored format, the loads' routing and the writer were 
 | Stored format | `Holdings` | [format](format.md), [import](import.md), [erase](erase.md), [catching-up](catching-up.md) | 400-499 | Erased positions off the heap; an import that sorts on workers |
 | Loads | `Routing` | [moving-work](moving-work.md), [idle-cost](idle-cost.md), [hour-at-scale](hour-at-scale.md), [many-workers](many-workers.md) | 500-599 | Moving only unstarted shards |
 | Writer | `Kernels` | [writer](writer.md) | 600-699 | |
-| Workers | `Invocation`, `Coder` | [workers](workers.md), [several-columns](several-columns.md) | 700-799 | Splitting text files, or any in `decode`; warming the S3 client |
+| Workers | `Invocation`, `Coder` | [workers](workers.md), [several-columns](several-columns.md) | 700-799 | Splitting text files, or any in `decode` |
 | Dictionaries | | [dictionaries](dictionaries.md), [joined-loads](joined-loads.md), [sealed-versions](sealed-versions.md) | 800-899 | Backups by the nodes: workers make them |
 | Counts | | [bitmap-tables](bitmap-tables.md) | | Several threads for one Flight stream |
 

@@ -87,6 +87,30 @@ The launcher leaves it out only under 32 MiB, and should also count the files.
 - **The large file's cost is its one writer:** 0.60 s against 0.23. Reading was level.
 - Small objects in MinIO ran only on four busy cores: 3.7 s (worst 6.9) for 500, and 17.5 s (27.5) for 5,000.
 
+## Writing before the commit
+
+The disk idled while a table was read and joined, and the cores while it was written.
+
+| Option | Verdict |
+|---|---|
+| Put all copied chunks first in the file, and the codes last | Row groups would not be in one piece, which readers may assume. Not built. |
+| Start each file's ordinary writer early, and stop it where it first needs a code | Chosen. It copies the first row group, for as many files as there are cores. |
+| Join one column while the next is read | Not built. Both keep the cores busy. |
+
+If another run changes the folder before the commit, it may have discarded those drafts, so they are written afresh. Without 256 MB a core, nothing is begun.
+The output's survey runs beside the read too, so a load now begins before its output can be refused.
+
+On four cores, the write phase of 1.7 million rows went from 0.08 to 0.03 s. Comparing the first eight bytes with a chunk's bounds was aimed at another 4% of the worker, and not measured apart.
+On 32 cores at 740adf3c, where the nodes had changed too, a time limit ended the run after five of eight hours:
+
+| | Seconds | Core-seconds | Read; join; write |
+|---|---|---|---|
+| One pass | 1.41, 1.16 | 30, 19 | 0.31; 0.68, 0.39; 0.23, 0.30 |
+| Three loads | 3.43, 2.42, 2.44 | 50, 26, 26 | |
+| DuckDB | 2.86, 2.97, 3.11, 3.19, 3.19 | 63 to 69 | |
+
+The output is about 1.3 GB, which takes that disk 0.8 s at `dd`'s 1.6 GB/s. DuckDB flushes nothing.
+
 ## What is left
 
 - Listing, the checks of the outputs' names, and renaming run on one thread, and are about half of a warm run of small files.

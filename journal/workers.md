@@ -92,9 +92,14 @@ Only Parquet is cut. Text is judged by evidence from all of its sections, and it
 
 `bitmap` and `import` use the same blocks. Workers make partial bitmaps, or deal pairs into piles, and the command merges or sorts. Neither has been timed on several machines.
 
+## Backups
+
+At first a backup could lie under a `--root`, and only its label kept jobs out. One whose label was lost, or not yet written, was open to every credential that may load.
+Backups now have `--backup-root`, which overlaps no root, and which no other job reaches. A worker doesn't start if it sees a backup in a local root. In S3, and deep in a tree, each job's own look still decides.
+
 ## Next
 
 1. An import's two sorts, and the merging of bitmaps, still run in the command.
 2. The command checks `decode`'s inputs and a rerun's fingerprints, and workers flush each draft by itself.
-3. A worker's first job in S3 pays about 2 s for the SDK, and later requests take several milliseconds each until they are compiled.
+3. Workers begin no drafts before the commit, as [one process does](several-columns.md#writing-before-the-commit).
 4. `--dry-run` with `--own-files`.

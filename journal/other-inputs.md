@@ -1,0 +1,76 @@
+# Export, decode, text and small files
+
+**Problem.** Each should be twice as fast as DuckDB, unless its codec or disk is the limit. They were at 0.8 to 1.8 times. [Performance](../docs/performance.md) has where they stand, and [the writer's entry](writer.md#other-inputs) the earlier work.
+
+## Each change
+
+Nanoseconds a row, from single profiles of warm runs on four busy cores of Zen 5. Like runs differ by a third, and a quiet core is about twice as fast.
+
+| Change | What | Before | After |
+|---|---|---|---|
+| A request to decode has packed codes, and each shard once | Encoding and parsing it | 13 | 2 |
+| Nodes copy neighbouring keys of mixed lengths in runs | Selecting integers | 37 | 10 |
+| Marking a code first stores to its line, so that the atomic change doesn't wait for another core | Marking | 45 | 18 |
+| A short loop fetches the ranks first | Ranking | 25 | 24: no gain |
+| Codes alone are written a batch at a time; digits are found eight at a time | The worker, for CSV | 310 | 250 |
+| The same | For JSON Lines | 355 | 280 |
+| Lines of codes are deflated with no search | Deflating | 120 | 75 |
+
+## Values in Zstandard
+
+An export wrote 42 bytes a UUID, and waited for the disk.
+
+| A page of UUIDs | Bytes each | ns, at best | In the busy worker |
+|---|---|---|---|
+| As it is | 40 | 0 | 0 |
+| Snappy | 36.4 | 99 | |
+| Zstandard, level -1 | 36.4 | 57 | |
+| Level 1 | 19.7 | 90 | |
+| With the least search that it allows | 20.6 | 50 | 99 |
+| `HuffmanFrames` (**chosen**) | 21 | | 43 |
+
+The library's binding can't turn its search off and keep its Huffman coding. It still takes small pages, those outside ASCII, and those that its search shrinks by a third more.
+
+**It costs processor time.** Where the disk is no limit, as on four cores, a warm export of 16 million UUIDs went from 1.05 s to 1.24, at a busier time. Readers pay about 19 ns a UUID. On 32 cores the export went from 1.1 times DuckDB's speed to 1.6.
+
+## Small files
+
+A folder takes one new file at a time. So drafts are created during the read, and wait open on virtual threads, in up to a quarter of the descriptors. With 1,000 files, the write phase went from 0.21 s to 0.13.
+
+20,000 files of 100 rows took 8.9, 4.5 and 4.3 s on four cores, and DuckDB 2.4, which writes one file a core. A C program that only creates, syncs and renames as many took 1.3 to 1.4 s. So twice DuckDB's speed is below the file system's floor.
+Only 5,000 could wait there, with a limit of 20,000 descriptors. A third of the worker's time was still the compiler's in its fifth run.
+
+`syncfs` also waits for other programs' writes. On a shared disk, writing 500 files took 0.15 s in one run, and 1.1 and 1.7 in two others, presumably for that reason.
+
+## What stops the rest
+
+| Work | Cause |
+|---|---|
+| `export` of UUIDs | Mostly the disk: about 1.2 GB take it 0.76 s at `dd`'s rate, and the export took 0.84 |
+| `.csv.gz` | zlib inflates for 290 ns a row, and deflates for 75. Together they are 55% of the worker |
+| `decode` | The compiler, at these sizes: its first three runs took 17, 6.3 and 3.8 core-seconds, and 0.92, 0.46 and 0.34 s. When warm, three misses of the cache for each row are 80 ns, and Huffman coding 50 |
+| `export` of integers | No one thing. In the worker, Huffman coding is 16 ns, unpacking 11, copying 10, writing 9 and the compiler 26. Nodes spend 10 on the keys, and over 60 on requests, sockets and compiling |
+| CSV, JSON Lines, wide Parquet | The plain hour of that size is itself only 1.6 times as fast. Parsing and checking text adds about 90 ns a row, Zstandard 60, and a dictionary page 30 |
+
+## A second size
+
+`bin/bench inputs --scale 0.025 --files 8 --rest 0` on four busy cores, at 8c372bf2, with every answer checked. Medians of three (worst), against DuckDB's `UUID` plan. The integers are of five, and before keys were copied in runs, which took a warm export from 0.77 s to 0.55-0.65.
+
+| Work | Seconds | DuckDB's | Times as fast |
+|---|---|---|---|
+| The plain hour | 0.60 (0.82) | 0.91 | 1.5 |
+| 500 small files | 1.95 (2.9) | 1.02 | 0.5 |
+| One file | 0.56 (0.59) | 1.15 | 2.1 |
+| Eleven columns: Zstandard; dictionary pages | 0.65 (0.73); 0.50 (0.54) | 1.01; 0.98 | 1.6; 2.0 |
+| 1,000 distinct ids | 0.27 (0.36) | 0.33 | 1.2 |
+| CSV; `.csv.gz`; JSON Lines | 0.63 (1.35); 0.73 (0.77); 0.71 (0.82) | 1.21; 1.01; 1.02 | 1.9; 1.4; 1.4 |
+| `decode`; `export` | 0.46 (1.0); 1.55 (2.07) | 0.63; 1.98 | 1.4; 1.3 |
+| Integers: an hour; `decode`; `export` | 0.60 (1.03); 0.39 (0.94); 0.79 (0.95) | 0.78; 0.36; 0.59 | 1.3; 0.9; 0.7 |
+
+## Next
+
+1. Warm a worker's decode and text paths at its start, as its S3 client is.
+2. Let an export take the nodes' stored blocks whole, and unpack them straight into pages.
+3. Keep a decode's table packed, which would spare half a miss a row and half of its memory.
+4. Small files: each is resolved to its real path twice, and its draft could be made with `O_TMPFILE`, outside the folder's lock.
+5. Parts that share an output lose up to 0.35 s in taking turns at its log.

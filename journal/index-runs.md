@@ -152,6 +152,8 @@ The client adds 0.55 to an encode, and 60 million a second on 32 cores allows 0.
 
 ## What is next
 
+[The nodes' share of the hour](node-hour.md) goes on from here.
+
 - Merges of runs are the largest cost that no rule asks for. The other replicas could copy the server's merged runs, as they copy drafts.
 - Mixed ids are still unpacked whole, and packed again when slices are merged.
 - A load of several waves stages only after the last, so the disk idles until then.

@@ -1,0 +1,104 @@
+# The nodes' share of the standard hour
+
+## The problem
+
+After [the index runs](index-runs.md#from-the-socket-to-the-disk) the nodes took 21 of the hour's 41 core-seconds, and joining and staging 0.8 s. Five times DuckDB's speed leaves them 9 and 0.35 s.
+
+**Both are missed.** On the new EPYC they now take 14 core-seconds, against 20, and the join 0.54 s, against 0.66. On the old EPYC no gain showed.
+
+| 32 cores, every code checked | Hours | Nodes' core-seconds | Join, s | Wall, s |
+|---|---|---|---|---|
+| New EPYC, fa284aab | 3 to 6 | 17.1, 21.2, 19.4, 21.1 | 0.57, 0.66, 0.66, 0.76 | 1.39, 1.53, 1.48, 1.64 |
+| New EPYC, about ffc3f809 | 3 to 6 | 13.1, 14.0, 13.9, 15.2 | 0.56, 0.48, 0.53, 0.55 | 1.13, 1.77, 1.20, 1.15 |
+| Old EPYC, d13c1d94 | 2 to 8 | 18.5, 18.4, 21.9, 20.0, 24.8, 25.8, 26.1 | 0.87 to 1.03 | 1.59 to 1.89 |
+| The same, restarted, with 600 to 750 million strings | 13 to 19 | 32 to 38 | 1.08 to 1.23 | 1.81 to 2.07, and 3.53, 4.33 |
+
+These are single runs, and the commits also differ in the writer and the cache. The first two are `bin/bench hourly --hours 6 --rest 2 --node-memory 11g --build-memory 8g`, profiled from hour 3.
+Their first two hours cost the nodes 20.2 and 16.5 before, and 23.3 and 17.2 after, when other work also ran. The others are `--hours 8 --rest 3` on a busy host, with no old build beside them, a worker
+of low priority, and the later merges described below. The slow hours, of 1.77, 3.53 and 4.33 s, lost their time in staging's end and in writing codes, which both wait for the disk.
+
+## Where the join's time goes
+
+Each process's time and written bytes were sampled every 50 ms, on the new EPYC. This is hour 6.
+
+| Phase | Seconds | Cores: nodes; writer; idle | Disk, GB/s |
+|---|---|---|---|
+| Reading | 0.23 | 0; 29; 2 | 0 |
+| Until the first pieces arrive | 0.03 | about half are idle | 0 |
+| Joining and staging | 0.5 | 23; 6; 2 | 1.6 to 2.6 |
+| The disk catches up, and the commit | 0.1 | 3; 1; 28 | 1.5 to 2.4 |
+| Codes | 0.2 | | |
+| After the command: runs are saved and merged | 0.25 | 7; 0; 25 | 1.6 |
+
+So the processors limit it, and the nodes are level with each other. Monitors take 0.1% of their time, and page faults 0.7%. The old EPYC reads 1.7 times as slowly, in code that
+waits for nothing, and its join is 1.7 times as long. It was not profiled.
+
+**The disk is the next limit.** Three copies are 1.38 GB, which take this one 0.42 s at its best. The thread that writes is already in `pwrite` for most of the join, and copies wait for it.
+So 0.35 s needs the third copy to follow the commit, as the prototype's does.
+
+## Stages
+
+Nanoseconds for each of the hour's 43 million distinct keys, from those two profiles of two nodes. The prototype has no guards, and one process.
+
+| Stage | fa284aab | Now | Prototype | Roofline | What stops it |
+|---|---|---|---|---|---|
+| Unpack and hash | 11 | 10 | 19 to 24 | 9 | |
+| Probe runs | 59 | 40 | 13 to 16 | 4 | Several runs and not one, on checked pages |
+| Read and check the strings' pages | 48 | 25 | none | | R4. Hits touch 86% of the dictionary's pages, so 4.6 GB are copied and summed |
+| Compare | 19 | 10 | 7 to 9 | 6 | |
+| Second search | 27 | 17 | none | | R4 |
+| Read-back and draft | 16 | 14 | none | | R4 |
+| Keep misses, answer, resolve | 13 | 9 | 4 to 5 | 2 | Several passes of 1 to 2 ns |
+| Save runs; read them back; merge them | 10; 10; 12 | 9; 9; 11 | 19 | 3 | Three replicas do each. Over 26 hours, merging and reading back average 70 |
+| Write and copy segments | 29 | 20 | 3 to 4 | 1 | Each byte goes to an extent, the cache and the disk's block, on each node |
+| Sockets and codec † | 53 | 51 | 18 to 23 | 9 | 64 bytes a key, copied by the kernel, the frame and the codec |
+| Warming the cache; the collector | 18; 26 | 11; 15 | not counted | | |
+| Compiler; all else † | 29; 52 | 27; 48 | not counted | | |
+| **All** | **432** | **327** | **66 to 80** | **31** | |
+
+† With the heartbeats and chores of the ten seconds between hours.
+
+The rows of R4 alone are 65 ns, or 2.8 core-seconds. No other is over a sixth of the whole, so 9 core-seconds would take about ten more changes of this size.
+
+## Each change
+
+The search was timed alone, on 12 shards of full size with six runs each. Builds took turns in one process, 30 times each, and each figure is a median over the first build's, since the machine's speed varied by half.
+
+| Change | Gain |
+|---|---|
+| Up to 64 close hits are read in one step, and compared together (`BlockReader.equalPairs`); the page filter branches | The search: 0.84 to 0.88 |
+| Runs of 740,000 to 4 million ranks have a byte for each bucket and a tag for each entry (`TaggedPage`) | 0.77. A probe of such a run fell from 14 ns to 6, for 2.6 more bits an entry: 18.3 bytes a string on disk, against 18.0 |
+| Keys of 8 to 32 bytes are compared and copied a word of each at a time | 0.68. With mixed ids, 0.78 |
+| Short keys of mixed ids are copied with one fixed length | Keeping misses: 40% less |
+| Close reads are planned 32 at a time | Planning: half |
+| A search's buffers are kept for the next turn, and a scan's for the next block | About 25 of 160 bytes allocated a key, worked out. Not timed alone |
+| A cast in `VectorSnappy.move` | With AVX-512, 3 of 16 processes never got their vectors, and kept trying for up to 10 core-seconds. Now 40 of 40 do |
+
+The last was a profile of types that two widths of vector shared. The compiler then could not tell the class of what was stored.
+
+Mixed ids cost a search and its staging 276 ns a key at fa284aab, and integers 211, against 207 for UUIDs, at an eighth of the size. Their hours were not timed again.
+Runs that name stretches, and comparisons in a dictionary that has outgrown the cache, are as they were.
+
+## Tried or weighed, and not kept
+
+| Idea | Why not |
+|---|---|
+| Merging runs later when searches are dense (9b06830f) | It took all merges out of the first eight hours, which flatters a benchmark. Over 26 hours, searches and merges together cost 0.922 times the stages that neither touches, against 0.928 without it, and 1.07 at fa284aab |
+| Tagged pages for all runs of ranks | 114 ns a key against 113 with none: on an hour's run the page filter is quicker |
+| Finding Elias-Fano buckets with no branch, in three loops | 103 against 105. The loops are bound by instructions, not by wrong guesses: one of 24 by count compiled to 57, with checks and spills |
+| Batches of 512 keys, so that hits are prefetched, for loads of 12 waves | 359 against 386: too little for a second size of batch |
+| Splitting a block of mixed keys by its groups | Nothing |
+| Merging slices of mixed ids packed (not built) | A lone writer's slices are never merged. With many waves, packing again is 25 ns of staging's 136, and the strings must be unpacked for their hashes anyway |
+| `-XX:MaxHeapFreeRatio=100` | It saves 0.1 core-seconds an hour in small heaps. With the default 5 GB there were no markings to save |
+| Checking a page only as it enters the cache (not built) | About 20 ns a key, but R4 forbids it |
+
+A wrong guess was that the collector or a lock grows with 32 cores. Neither does.
+
+## What is next
+
+- Let the third copy follow the commit when the disk is shared. That takes a third of the writes and a tenth of the work out of the join.
+- Merges cost 25 to 35 ns an entry, spread evenly over decoding, sorting, coding and reading back. Only doing them once for all replicas would gain much.
+- A merge tells `Upkeep.giveWay` of 20 KB at a time, and that waits only for 320 KB or more. So merges of runs don't give way to loads.
+- Replies could be sent in parts, as requests are, and pieces decoded where they lie: about 6 ns a key.
+- A load of many waves reads the whole index twice for each. With `--memory 300m`, at an eighth of the size, its searches cost four times as much.
+- On the old EPYC, hours 6 to 8 cost 6 core-seconds more with the same join. The cache's 1.4 GB of fresh memory an hour is suspected.

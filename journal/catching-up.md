@@ -91,9 +91,17 @@ while nothing else ran. Now a file has 16 million, two are filled while two more
 | Share | 56% | 37% | 48% |
 
 Each byte is also read back, and the index adds a seventh. So the disk moved about as many bytes as under `dd`, and half is the ceiling where reads and writes share one limit. Skipping the reading where a file
-replaces nothing would pass it. That was not done: a wiped node often has a new disk, which is just when the reading is worth most.
+replaces nothing would pass it. That was not done at first: a wiped node often has a new disk, which is just when the reading is worth most.
 
 Sources were many already, since a shard's first holder varies. A wiped node has one disk to write to, and a dead one's replicas go to its neighbours in the ring.
+
+## Reading back later
+
+A repaired file now counts once it is synced and its strings, read from the cache, match the catalog, as a load's file does. The scrub then reads it from the disk at once, at its own pace, so a bad new disk still shows soon.
+The disk does the same work in all, but the replica is back sooner. Nothing is deleted for such a file until it has been read (R8). A node that holds any damaged file reads back first, as before, or a disk that spoils every write would fill up with copies.
+
+A repair also has a thread for each core, where it had half as many. With both changes, one rebuild of 375 million strings went at 1,340 MB/s, and `dd` just before at 1,770: 76%. Minutes earlier `dd` had reached 2,961 to 3,779, of which it is 35 to 45%.
+One hour beside a rebuild took 2.17 s, and the three usual ones 3.72, 1.72 and 1.69. The run's time ended before a second of each, and neither change was timed by itself.
 
 ## Standing still for loads
 

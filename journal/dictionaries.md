@@ -51,7 +51,19 @@ A backup now checks each block a few hundred strings at a time, and runs in the 
 | `--check-only`, 5.2 GB | 1.67 | 3,110 |
 | Restore, three copies of 5.2 GB | 17.8, 18.0, 12.8 | 877, 867, 1,215 |
 
-A restore [reads back](catching-up.md#several-files-at-once) all that it writes, and used a third of the cores.
+That restore read back all that it wrote, and used a third of the cores. It now [leaves that to the scrub](catching-up.md#reading-back-later). Its share was also taken of the wrong rate,
+since this disk [slows after 13 GB](first-load.md#the-disk). At c379cc1e, on a like machine with a busy host:
+
+| | Seconds | MB/s | `dd` of as many bytes, just before | Share |
+|---|---|---|---|---|
+| Full backup, 4.8 GB | 3.90, 2.73, 2.73 | 1,232, 1,755, 1,757 | 3,779, 3,485, 2,961 | 33%, 50%, 59% |
+| Restore, three copies of that | 11.5, 13.5 | 1,251, 1,064 | 1,321, 1,500 | 95%, 71% |
+
+To fit in eight minutes, that run joined the steps of `backups`, `moving-in` and `rebuild` on one dictionary, waited at most 5 s for idle nodes, and left out `verify`. Four checked hours followed the restores.
+The backup's code had not changed, so it is at half only within the noise. Against the disk's burst rate a restore is still at a third.
+
+Writing a part's blocks without joining them first gained nothing: the worker took 1.45 to 1.64 core-seconds for 600 MB, against 1.39 to 1.49. In C, files of 14 MB went at 1.4 to 2.5 GB/s through the page cache,
+1.4 to 1.7 around it, and 2.5 to 3.6 around it from huge pages, which the store's code has no way to get.
 
 ## On workers
 
@@ -71,6 +83,7 @@ It has run only in tests on one machine, with a folder and with MinIO, and was n
 - "One leader never goes back" stopped being true. It can commit versions 6 and 7, and then another version 6 to a restore of version 5, and the marks of both would mix. A restored dictionary now folds its id into each era. Found by reading.
 - A count of files was to show a lost one, but a killed run's leftovers made up the number. The manifest now sums up the parts' names.
 - A voter waited for ever to see a dropped dictionary's last version in the witness, and reported trouble. The simulator found it.
+- A restore that is run again looked once for its earlier try. If that took effect a moment later, the name was "taken". The trial `lifetimes` found it.
 - A test expected a restore with two replicas to stall when a holder died. It finished, since the shards were moved as in any outage.
 
 ## Next

@@ -39,7 +39,7 @@ A wrong guess: that a table of blocks' headers in a slab's contents needed no ch
 
 ## Numbers
 
-`bin/bench moving-in --scale 0.04` checks every answer. This is one run, on 4 cores of a very busy machine, with no AOT cache. Nothing was run at full size.
+`bin/bench moving-in --scale 0.04` checks every answer. This is one run, on 4 cores of a very busy machine, with no AOT cache.
 
 | Step | Loaded | Imported |
 |---|---|---|
@@ -62,6 +62,28 @@ A later run, with `--scale 0.05 --node-memory 2g` on the same busy cores, had th
 Both of the first two miss, since loads and decoding have become quicker. The importer sorts twice, copies each fragment four times, and grew the worker from 3 GB to 13.8, all of it memory touched for the first time.
 `decode` asks for codes in rising order, so a node reads a loaded dictionary's pages in turn. An imported one's positions are scattered, and each costs a page. The cure is to find a whole wave's positions first, and fetch in their order.
 
+## At full size
+
+300 million UUIDs on 32 hyperthreads of Zen 3, with every answer checked. The first column is `moving-in --dictionary 225000000 --build-with-codes`. The second is from [a shortened run](dictionaries.md#at-full-size) on another machine, with a busy host, so only the ratios compare.
+
+| | fa284aab | c379cc1e | Aim |
+|---|---|---|---|
+| Import; first load, s | 48.7; 29.9: 1.6 times | 59.8; 27.2: 2.2 times | 2.5 |
+| The imported hour | 1.03 times | | 1.2 |
+| Decoding 10 million: imported; loaded, s | 1.62 to 2.88; 0.76 to 1.19: 2.35 times | 2.13, 1.60, 1.48; 1.41, 0.92, 0.84: 1.75 times | 2 |
+| Erasing 10,000: hidden; gone, s | 1.83; 46.6 | | 2; 60 |
+
+Both first loads were [slow ones](first-load.md). Against 14.6 s the import would miss, and it has not been timed on a machine in that state. It took 450 core-seconds in the worker, which grew to 33 GB, and 255 on the nodes,
+whose 22 GB of strings go well past the disk's burst.
+
+Three changes lie between the columns:
+
+| Change | Its own gain |
+|---|---|
+| `decode` finds all positions first and fetches in their order, and nodes copy labelled keys without unpacking them | For 1.25 of 37.5 million codes on four cores, the nodes went from 1.65-2.00 core-seconds to 0.99-1.15. Half of the lookups' rest is finding the positions |
+| Shards are sent one after another to each node, which stages them meanwhile | Not shown. Four cores are full either way, and the second column is the slower |
+| Piles are freed in eight steps, so the sorted blocks take their memory and temporary disk | Not measured |
+
 ## Under faults
 
 An import first checked its pairs against `latest`, which is the last version that the witness has. Six seeds of 4,000 showed it refusing sound pairs for that. It now waits for the witness.
@@ -70,5 +92,6 @@ The trial `moving-in` ran once: 115 faults, 25 tables imported, loaded over and 
 
 ## What is left
 
-- Time `moving-in` at full size on a quiet machine, with the two dictionaries in turns.
-- Decode imported codes in the order of their positions.
+- Time the import in turns with fa284aab on one machine.
+- Half of a cold importer's samples are allocation. Reuse its `Rows` and keys from pile to pile.
+- `export`, and decoding through the library, still fetch imported strings in the order of their codes.

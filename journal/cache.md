@@ -76,8 +76,34 @@ under xg leaves n·e^-x reads, and the best x makes operations and bytes take eq
 | 20 million: the standard hour's, from which the targets were worked out (`worst`) | 80,000 | 44,000 if each string takes one page; 46,000 at the 10 KB that mixed ids take | 14.7; 15.3 |
 | The same, of which 60% were seen in the last day and 25% in the month (`steady`) | 23,000 to 27,000 miss, in a model | | 4.9 to 5.4 |
 
-An hour with no read takes the rig 0.9 s, so the targets of 16 and 6 s leave nothing above the floor. They are missed: [the hours](../docs/performance.md#an-aged-dictionary-on-slow-disks) take 17.5 to 18.1 s and 6.8 to 7.6,
-of which the median disk works 16.0 to 16.4 and 5.6 to 6.7.
+An hour with no read takes the rig 0.9 s, so the targets of 16 and 6 s leave nothing above the floor. [They are missed](../docs/performance.md#an-aged-dictionary-on-slow-disks).
+
+### Where a year's hour goes
+
+Each disk's counters and the writers were sampled every 20 ms, in six steady hours of 6.9 to 7.9 s on busy cores. On quieter ones, at ca9c8bb7, three took 6.4 to 6.6 with the same reads.
+
+| Seconds | |
+|---|---|
+| 0.65 to 0.85 | The rig's writers start cold and read their files. No string is known yet, so nothing can be read |
+| 5.5 to 6.5 | The busiest disk is at its limits |
+| 0.1 to 0.2 | Staging and the commit |
+| 0.3 to 0.6 | The writers write their files, take turns at the folder's log, and exit |
+
+A steady hour plans 16,200 reads (613 MB), all of strings, and a worst one 46,300 to 46,900 (2,000 MB), where the floor is 46,000. No search made a read that it had not planned.
+
+| Tried or weighed | The median disk's seconds, in five steady hours |
+|---|---|
+| As it is | 5.6 to 5.9; and 5.5 to 6.1 at fa284aab |
+| Pairs in 1/32 of the cache, not 1/20 | 5.8 to 6.0 |
+| [Filters](filters.md) for the oldest runs, and twice the room for strings | 6.1 to 6.4 |
+| Carrying a plan's unused bytes over to the next (not built) | 4% less, but only because the rig's plans have 20 reads where real ones have 1,000 |
+| Shorter fingerprints (not built) | A gain only in the rig, whose shards have a fiftieth of the strings. At full size a bit saves what its false matches cost |
+| Reading sectors, not pages (not built) | 3% less, worked out. Java's direct reads must be aligned to 4 KiB |
+| Storing strings in hash order across versions (not built) | 3.3 in the prototype's model, and the worst hour hardly changes. It rewrites the only copy at each merge, and decodes an old hour in 20 s |
+
+A full-size node also has about 1,300 false matches an hour that the rig lacks, which would add up to 0.4 s.
+
+### From the first figures
 
 **Much of the way from 31 and 15.6 s is measurement, and no gain.**
 
@@ -105,11 +131,14 @@ Four nodes at `--shrink 60`, on 4 cores of a busy machine. These are the median 
   packing them would gain as little, so neither was built. New strings are not admitted, because their segments are kept, at a third of the bytes.
 - **`HeldPages`.** Where the index doesn't fit, the second search read it all again.
 
-Three of those 20 steady hours had about 100 more reads a node, which the rig multiplies by 60. They came seven or eight hours apart, as merges of small packs do, and at 45 days too. That was not traced.
+Three of those 20 steady hours had about 100 more reads a node, which the rig multiplies by 60. They came seven or eight hours apart, as merges of small packs do, and at 45 days too. A later trace showed
+such a merge, which starts at the commit and reads the packs of shards that the node doesn't serve.
 
 A pair's owner is one dictionary's holdings, which a drop, restore or `resume` closes. An erasure or a doubt closes it too. A keyed hash in place of the owner's exact number would have
-let two dictionaries' pairs meet by chance. Only loads ask the table, so `verify` can't be fooled by it. Four plants guard it. A bit that flips in a code on the heap, between a search and
-the entry's checksum, is not caught, and would be repeated while the pair stays.
+let two dictionaries' pairs meet by chance. Only loads ask the table, so `verify` can't be fooled by it. Four plants guard it.
+
+A bit that flipped in a code on the heap, between a search and the entry's checksum, would have been repeated for as long as the string kept returning. A search now notes each code a second time as it
+finds it, mixed with the string's hash. An entry is read back under its checksum and compared with that before it enters the table. If they differ the request fails, so that load's answer is guarded too.
 
 ### Wrong guesses
 
@@ -117,21 +146,35 @@ the entry's checksum, is not caught, and would be repeated while the pair stays.
   A page that is cached when a search plans can still be gone when it is used.
 - **That test's strike of a node twice as slow came from the cache.** It failed without these changes too: at twice, `Stragglers`' two estimates are equal. It now needs a margin of 1.5.
 - **Going second is enough for background work.** With `verify` running, the worst hour took 26.0, 19.4 and 29.5 s. Its lookups ran as a load's do. It also needs the index of shards that the node doesn't serve, hence `keepDuring`.
-  With both changes the hour takes 1.12 to 1.20 times as long as without `verify`. That stands in for the year's largest merge, which the rig can't place in an hour.
+  With both changes the hour takes 1.12 to 1.20 times as long as without `verify`.
+- **While reads wait, the disk is at a limit.** `DiskRates` also learnt from background reads that waited only because they give way. In `DiskQueueTest` that made an operation worth 256 KiB in place of 43.
+  It showed as three worst hours of 23 to 26 s, with fewer and longer reads, in a run that left no log of it. In the rig a second cause remains: a long merge between two hours runs uncapped, and
+  a node that learns from it needs 4,096 reads to forget. That is 1.4 s at full size, and five of the rig's hours.
 
 ## Ranked writes, and the heap
 
 Each block of a bulk file takes its turn in `DiskQueue`. A load writes one block at a time and so seldom waits there. Lower work therefore rests seven times as long as each write that it made beside higher work.
-That wait doesn't count as a hung disk. The gain for writes was not timed by itself.
+That wait doesn't count as a hung disk.
+
+**Ranking by itself,** a year old, against a build in which all disk work ranks as a load's and merges never pause. The runs were not alternated.
+
+| An hour | Alone | Ranked | Unranked |
+|---|---|---|---|
+| Worst, beside `verify` | 17.4 to 18.1 | 20.4, 20.6, 20.4 | 38.6, 24.4 |
+| Steady, beside the year's largest merge | 7.2 to 7.3 | 8.1, 8.1, 7.7 | 8.1, 7.9 |
+
+A merge has only a read or two under way beside a load's 32, so ranks add nothing there: it is the merges' small size that keeps the hour even. The year's largest is four packs of 170 MB, and
+[188 MB of index](index-runs.md#a-year-old-shard). `merging` has every node merge as much in a second dictionary. In the hour they get no further than reading it, so the rests after writes are still untimed.
+Beside a merge twelve times as large, a steady hour at two years took 14.3 s, against 11.6 to 12.6.
 
 Candidates, pieces, searches and merges each had a share of the heap, together well over all of it. They keep those as limits, and draw on one `HeapBudget` of five eighths. One search and one merge can always run.
 The sizes of searches and merges are estimates. Pinned reads, repairs and slabs' contents are bounded by threads and soft references, and are not in it.
 
 ## Next
 
-- The worst hour has 2,000 reads above its floor, partly since a node's first searches start before all writers have arrived. Reading to the end of 256 keys costs another 1.5%.
-- With half the memory, or after two years, about half of the steady hour is reading the index. A filter in front of old runs is the known remedy.
+- Three of a node's 16 shards are searched twice, since their first searches start before all writers have arrived. Reading to the end of 256 keys costs another 1.5%.
 - Pairs are lost at a restart, and all of a dictionary's at any erasure. A backfill of old strings pushes them out.
 - A stand-in's shards are not kept, however long it serves them.
-- `DiskRates` learns only from 256 queued reads in a row, which the rig's small nodes never have. Its first guess is the rig's disk.
+- `DiskRates` learns only from 256 queued reads in a row, which the rig's small nodes seldom have. Its first guess is the rig's disk. It corrects a figure only if it sees reads on both sides of it.
+- A merge reads its slabs' contents at a load's rank.
 - A search that must build a run or check a slab reads as upkeep does, and so waits behind other searches.

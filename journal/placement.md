@@ -50,6 +50,28 @@ about 2 shares where it was 1.5, and 4.3 with 250 nodes in 3 racks.
 Racks can't always win: one node with a mistyped label would get a replica of every shard. They are kept apart only while that gives
 no node over twice its share.
 
+## How widely a dead node's shards spread
+
+A node's *partners* are those that it shares shards with. `Servers` deals a dead node's 16 or so shards evenly to its four. They serve them cold, so more partners would shorten that hour.
+But any two partners that are down together stop all loads. 69a438e2 has wider rings, whose copysets lie at distances such as (0, 1, 3), with `SpreadTrial` and `bench/spread-trial`.
+
+| Partners | **4** | 6 | 12 | 18 |
+|---|---|---|---|---|
+| A node killed at 45 days, s. With none, about 2 | 4.5, 4.7, 5.0 | 3.9, 3.6, 4.5 | | 2.7, 3.4, 2.9 |
+| After a year, s. With none, about 25 | 38.7, 41.2, 39.4 | 35.9, 35.5, 38.1 | | 30.5, 30.9, 31.1 |
+| Shards for the busiest stand-in | 4.8 | 4.8 | 2.8 | 1.8 |
+| Pairs of nodes whose loss stops loads | 1.6% | 2.4% | 4.8% | 7.2% |
+| With a rack down, the other nodes whose loss does | 44% | 67% | 100% | 100% |
+| Triples whose loss loses strings | 250 | 250 | 500 | 750 |
+| Shares that a drain copies | 1.7 | 2.0 | 3.3 | 4.1 |
+| Shards that every third node, which small reads ask, would miss | none | 33% | 17% | 33% |
+
+The hours are the aged rig's `killed`, with 19 nodes and 8 writers, at `--shrink` 60 and 150. The three widths ran side by side on 32 cores. Each hour had one strike, and every code was checked.
+The other rows are the placer's alone, for 250 nodes in 10 racks. It was not tuned for the wider rings: with 19 nodes the busiest stand-in has 4.0, 3.1, 2.0 and 1.3.
+
+**Four stay.** They meet the goal of 12 s at 45 days. Eighteen would save 2 s then, and 9 s after a year, in the few hours until a repair ends. For that, a second failure would be 4.5 times as likely to
+stop loads, which lasts until a machine is back, and a third three times as likely to lose strings. Any wider default would also make every existing cluster copy a third or more of its data.
+
 ## Giving way to loads
 
 - Each node receives at most 16 replicas at once, and at most 48 of its shards are being copied.

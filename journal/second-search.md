@@ -95,6 +95,8 @@ Listing that was most of the work. Each item got the cheapest independent witnes
 | A slab that is found on disk | The same check, before it proves a miss. The node remembers that while the file is unchanged. | `server/replica/CheckLog` |
 | A run of the index | It is read back against a sum that was made from checked strings, or from the runs that it merges. A file that has changed since is rebuilt. | `storage/index/RunScan` |
 | A pair that small reads will repeat | A second search that finds the same pair, and then a checksum | `storage/cache/PopularTable` |
+| A run's filter | Each entry passes it as it is cached, and those make the run's sum | `storage/index/RunFilter` |
+| A cached pair, before it has its checksum | The code and the string's hash, noted as it was found | `storage/RecentStrings` |
 | Which strings the runs cover | They have no gap, and the chain's digests | `storage/ShardIndex` |
 | A segment's header, or the server's seed | A *seal* over both, which each replica that copies it works out | `storage/SlabHeader` |
 | The server's chain | Each replica's own count of the strings that were searched (R6) | `storage/StagedSegment` |

@@ -40,5 +40,4 @@ From independent testers (models) and from reading. None has a script with a con
 - `forget` of a deleted partition that was its own `--out` records nothing, so a retry brings it back. A run at revision 1 into a new subfolder of a restated folder is accepted. Each was seen once.
 - On AWS, the later of two overlapping runs of `bitmap` or `export` may [lose its file](../s3.md) to the other's upload. Our readers refuse that file, and other programs would not.
 - `restore --version` and then `resume --after` may retire codes that the rule lists as strays, so that `encode` fails.
-- A bit that flips in a code on the heap, before its cached pair has a checksum, would be repeated while that pair stays.
 - `SlowDisksTest` with seed 4, which the suite doesn't run, had two strikes and not one.

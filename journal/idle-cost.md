@@ -56,5 +56,8 @@ On this virtual machine a thread that wakes and does nothing costs 45 µs, which
 |---|---|---|---|---|
 | 1 | 11.4, 9.6, 10.5 | 5.7 to 7.5 | 3.3, 3.0, 2.7 | 3.6, 3.0, 1.2 |
 | 1,000, from a minute after their loads | 22.2, 23.7, 19.2 | 10.2 to 12.0, and once 39 | 4.2, 3.6, 4.2 | 3.6, 3.0, 2.1 |
+| 1,000, with moves planned once a minute at rest, not every 8 s | 18.9, 15.6, 19.5 | 10.2 to 14.4, and once 28.8 | 4.5, 3.6, 4.8 | 3.6, 2.4, 1.8 |
+
+By the medians, 1,000 dictionaries now cost a voter 1.8 times as much as one, and another node 1.5 times. Both high samples were a cluster's first, and their cause was not found.
 
 **Left.** A worker with a root adds its own heartbeats to the leader's cost.

@@ -37,6 +37,21 @@ Real loads would take hours. `bin/bench history` works out the versions that the
 
 The release before was not measured so. With 62 strings a version, on 32 cores, `catalog/` had 443 MB in 248 files, of which the snapshot was 3.9 MB. That run was cut off before the nodes had all of the strings.
 
+### Measured again
+
+The same command on later code, with one ageing. Its own first half shared the cores with another benchmark (hours of 1.2 to 6.2 s, restarts of 9 to 11), so the new cluster is another, run straight afterwards.
+
+| | New | 604,800 versions |
+|---|---|---|
+| Hours, s | 0.83, 2.91, 0.48 | 0.94, 0.49, 0.63 |
+| Restarts, s | 3.0, 2.9, 2.5 | 2.6, 3.0, 3.4 |
+| Live heap after each, MB | 18, 18, 18 | 25, 25, 25 |
+| Resident after each, MB | 529, 672, 422. In the disturbed half, 329 to 353 | 806, 693, 800 |
+| Live heap and resident memory before them, MB | 29 and 735. In the disturbed half, 21 and 526 | **82** and 1,040 |
+
+The 82 misses "within twice", where the first run had 43. In a run with 200,000 versions, two voters had 58 and 68 MB straight after the small loads, with 17,000 to 19,000 slabs, and one hour's load later the measured voter had 33.
+So that figure swings with the last loads. No histogram was taken of the voter with 82.
+
 ## Wrong guesses
 
 - Half of a catching-up node's samples were the codec's, on `Change`. Sending its segments as columns took that to a quarter, but the ageing only from 1,230 core-seconds to 1,100, in single runs. Each version is fetched several times, by `Repair` and by `Shards.follow`.

@@ -125,6 +125,50 @@ It misses the goal of 20 ms. The three nodes allocate alike, so their pauses som
 simply all taken. Flat out it costs about 5%: 22.5 and 22.1 million encodes a second against 23.5 and 23.9. The first turn of each
 gave 9.4 and 14.0, with the nodes half idle; we did not trace that.
 
+## Pinned reads on the node's own cache
+
+The goals are 60 million keys a second, and a p99 of 15 ms during loads. **Both are missed.** These are `bin/bench reads` at full size, on 32 quiet cores of an EPYC of family 25.
+Only the second and third rows share a machine, and longer runs are warmer.
+
+| | `--seconds` | Encode, million keys/s | Decode | Nodes, µs to encode; decode |
+|---|---|---|---|---|
+| The new index and cache (fa284aab) | 6 | 8.2, 6.6, 6.3 | 12.7, 10.7, 11.0 | 3 to 4; about 2 |
+| Prefetching in steps, and one waking for a call (64273536) | 6 | 9.9 | 16.3 | 2.4; 1.4 |
+| And popular strings, just after a restart | 8 | 12.2 | 20.3 | 1.9; 1.0 |
+| All changes up to 910aed06 | 10 | **18.9** | **23.9** | 1.2; 0.85 |
+| The same, in the first seconds after a restart | 2 | 6.0 to 7.7 | 10.5 to 14.3 | |
+
+**The new index had lost the prefetching.** Finding a cached page also takes four or five cache misses of its own. `PageTable.prefetch` now takes each step for all pages of a call.
+On 4 crowded cores that took the nodes from 2.6 µs a key to 1.0, though in a longer run.
+
+**Popular strings** (`PopularTable`) take one cache line each, with no lock. A pair enters when two searches have found it alike, which is both its paired check and a filter against rare keys.
+We hoped for 1.75 times, and got 1.25. With fewer keys left for each shard, each of those bears more of the misses on the way through that shard's chain, runs and slabs.
+
+**The floor.** The goal allows 0.53 core-µs a key. A loop that only prefetches, copies and checks random pages of 512 bytes, in 6 GB, did 95 million a second on that machine: 0.34 µs each.
+A key that is not popular needs two to encode, and one to decode. The nodes left the benchmark's own process 0.48 µs a key, and on 4 cores it spent about a third of its time making and checking keys.
+So the goal needs both sides to be several times cheaper. Joining waiting calls in the client is the next design: it would share messages, wakings and each shard's misses.
+
+### Priorities
+
+A node now runs loads, repairs and its compilers at niceness 10 (`Scheduler.forBulk`, `cli/support/Priorities`). Its other threads ask for slices of 0.5 ms. A thread can't raise its priority again, and
+passes it on, so there are two pools, and a lowered thread never starts one for the other. Each figure is the p99 of three hours, in ms.
+
+| | First machine, set from outside | Second machine |
+|---|---|---|
+| No priorities | 65, 78 | 66, 107 |
+| **The node's (kept)** | | 29; after restarts, 39, 46 |
+| The local worker's session at niceness 19 | 32 | |
+| That, and short slices | 29 | |
+| That worker, and `AlwaysPreTouch` | 44 | |
+| That worker, and the node's priorities | 16, with `AlwaysPreTouch` | 31 |
+
+The node's priorities may cost the hour up to 4%. In turns, on a growing dictionary, third hours took 2.13 s without, 2.30 with, 2.27 without and 2.43 with. On 4 cores three turns showed no difference.
+
+Lowering the local worker (1828c2a8) lost. On 4 cores it cost hours about a tenth, and the first a second, probably because the nodes' merges and compilers then come before it. The systemd unit still runs workers at idle weight.
+
+What is left: the worker competes for every core, and on the first machine the three nodes paused for 10 to 50 ms about twenty to forty times in a run. Long slices for loads (20 ms) made the p99 three times worse on 4 cores.
+`SCHED_IDLE` for them made the hours three times as long there, and a pause then waited up to 100 ms for such a thread to stop.
+
 ## Small loads
 
 A 1,000-row load has a few strings in each of 256 shards. The nodes spent about 90 ms of processor time on each load,

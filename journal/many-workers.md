@@ -7,6 +7,7 @@ One machine of 32 cores can't hold 250 nodes and 250 workers with two cores each
 1. What do a machine's 332,000 rows cost on warm workers with TLS, on 8 machines and on 250? The difference is the price of each pair of machines.
 2. Which steps of the command grow with the number of workers?
 3. The scaled-down aged cluster passes. Does the real one, at 30 billion strings on capped disks?
+4. Was the tail partly our own? The grid sent every byte through the same few slow machines. Warm workers now reach up to 512 nodes directly, and a relay waits for a slow node. On one machine that changes nothing measurable.
 
 [Scaling](../docs/scaling.md) has the machines and the command. Hours began 3 s apart. Core-seconds run until 2.5 s after the command, from each process's own counters.
 The runs are not in turns with the old release, and each had other machines.

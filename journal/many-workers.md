@@ -49,3 +49,23 @@ The host withheld 2.9 core-seconds from the worst machine, against a mean of 0.3
 **One MinIO is the limit for shared outputs.** Writing and publishing 250 files took 3.1 s, against 0.1 on the machines' own disks.
 
 **Cold nodes are still struck in a first load.** It costs time only. In the first run most strikes came in its first 3 s, while every writer was opening its connections.
+
+## Without the relays, at 910aed06
+
+These were other machines of the same kind, so the runs are not in turns, and the gain is that of all changes since 764a676c together. The other rows were not run again.
+
+| 3 billion | Seconds | Core-seconds: nodes, workers | Strikes |
+|---|---|---|---|
+| The first load | 44 | 6,250, 3,960 | 2 |
+| Ten hours | 2.8, 2.0, 1.8, 1.8, 2.0, 2.2, 1.8, 1.7, 1.8, 1.8 | 153, 98 in the last | none |
+| Two more, with a profiler on a tenth of the machines | 2.3, 2.2 | 165, 93 | none |
+| A node killed 0.2 s in | 2.0 | 174, 95 | 1 |
+| Another, while the first had just restarted | 2.9 | 175, 87 | 2 |
+
+The median fell from 2.3 s to 1.8, and the first hour from 5.4 to 2.8. Core-seconds hardly moved: what the nodes no longer relay, the workers now send.
+
+**Why it is not 1 s.** In the tenth hour all machines were busy from 0.4 to 0.8 s, and again from 1.4 to 1.6 s, with codes. From 1.0 to 1.4 s only 35 to 41 were. The host withheld 2.2 core-seconds from the worst, against a mean of 0.26.
+The machines also spent 156 core-seconds outside our processes, where their traffic is tunnelled and the sampler ran.
+
+**Why it is not 100 core-seconds.** By the classes in 25 machines' stacks, a node's samples were 36% search, 24% staging, 13% compiler, 10% network and 4% index. A third of a worker's were still the compiler, in hours 11 and 12.
+Search and staging alone are the whole goal. A piece has about 60 mixed ids, so little is shared between strings.

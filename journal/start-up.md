@@ -54,3 +54,11 @@ Whoever deletes the offer runs the command, which replaces the handshake that le
 Each phase also started its own threads. A process now has one pool, and a worker keeps it for two hours. That gain was not measured apart.
 
 A command of over 5 s took 0.3 s to exit, since the JVM waits so long for a thread in a native call, and the watcher of signals was in one. A command's now sleeps there only after 100 s.
+
+## A large load with no worker
+
+The cache's method profiles work: the compiler's log shows most hot loops going from the second tier straight to the fourth. But about 1,000 methods are optimised in one run, loops mostly twice,
+and on four cores a phase's loops wait up to 0.6 s for their turn. A further 0.7 s pass before the first row is read, and Jackson takes 0.08 after the last.
+
+b1b9dd48 prepared the vectors, rehearsed the loops and set Jackson up while the command started. For 31 million rows on four busy cores, two runs each in turns, it took 6.6 and 6.8 s against 5.4 and 6.4,
+and 21 core-seconds against 13 to 16. It was removed. On 32 cores, where most idle at the start, it may gain, and was not timed. Training on compressed pages changed nothing in the log.

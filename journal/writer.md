@@ -65,7 +65,7 @@ The first two ran with `-XX:UseAVX=2`, which also slows the checksums. The proto
 
 ## Counting instructions
 
-Disassembly showed that nearly every loop took 0.09 ns an instruction, whatever it did: a hyperthread has no idle slots to hide work in. So the rule "no branch by chance" had been
+Disassembly showed that nearly every loop took 0.09 ns an instruction, whatever it did, presumably since these cores are hyperthreads. So the rule "no branch by chance" had been
 taken too far. C2 has 13 registers, and one call or a few more live values make it spill half of a loop. What is rare now goes behind a branch, with its state in fields.
 
 | Change | Its own gain with AVX2, ns a row |
@@ -84,6 +84,10 @@ taken too far. C2 has 13 registers, and one call or a few more live values make 
 | Chains that stop at a long literal | 7% of the guessed ones stopped at a false one, since 240 is six UUIDs |
 | Ranking in two passes, with no clearing | Level. Kept, as it is plainer |
 | `-XX:-UseFPUForSpilling`; batches of 1,024 rows | Nothing beyond the noise |
+
+**On 32 threads of Zen 3 little of this has shown.** At d13c1d94 eight checked hours took 1.59 to 2.07 s, and the writer 17.5 to 22.1 core-seconds, with 0.40 s of reading. `--local` took
+4.25 to 6.81 s and 60 core-seconds, just after a restart. That host was busy, the worker ran at a low priority, and no earlier build ran beside it. So either the host hid the gain, or there
+the memory is the limit: a thread's pages, batch and open blocks take 3.6 MB, and its share of the third cache is about 2. Timing fa284aab in turns with this would tell, and comes first.
 
 **Sending while reading was not built.** Half of the hour has 24.2 million distinct strings, and the whole 42.5, so two waves give the nodes 14% more to search. On one machine reading
 already fills every core, so nothing would overlap. On 250, a writer's share is 0.04 core-seconds of reading.

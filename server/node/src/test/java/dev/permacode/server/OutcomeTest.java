@@ -99,19 +99,23 @@ class OutcomeTest {
     nodes.client().create("three", DictionaryOptions.defaults().withShards(3));
     Strings values =
         Strings.of(IntStream.range(0, 1_200_000).mapToObj(id -> "user-" + id).toList());
+    Interrupting transport = new Interrupting(Thread.currentThread());
     Dictionary three =
         Permacode.over(
                 new SystemScheduler(2),
-                new Interrupting(Thread.currentThread()),
+                transport,
                 new LocalDisk(folder),
                 List.of(nodes.address(0)),
-                ClientOptions.defaults().withMemoryBytes(64 << 20))
+                ClientOptions.defaults().withMemoryBytes(128 << 20))
             .dictionary("three");
 
     try (Load load = three.begin(LoadOptions.defaults().withId("hour"))) {
       RowStream stream = load.newStream();
       stream.add(values);
       stream.end();
+      assertThat(transport.ownNode)
+          .as("the rows fit in one wave, which the commit sends")
+          .isNotDone();
       PermacodeException failure = catchThrowableOfType(PermacodeException.class, load::commit);
 
       assertThat(Thread.interrupted()).isTrue();

@@ -105,7 +105,7 @@ There curl took 0.06 s to get the input, which is what reading loses, and 0.045 
 | The output is [opened beside the read](several-columns.md#writing-before-the-commit) | Preparing, for both: 0.12 to 0.17 s, then 0.04 to 0.06 |
 | Pieces of 4 MiB, from a pool | MinIO's core-seconds for 133 MB: 0.33 to 0.39, then 0.23 to 0.26, with the fewer listings |
 
-The stand-in took 22 s at first, as each answer waited for a delayed acknowledgement. The warm-up was not tried on many machines.
+The stand-in took 22 s at first, as each answer waited for a delayed acknowledgement. Any `AWS_` variable set it off at first, which took a worker of 256 MB past its budget; it now needs a region, profile or endpoint, and 512 MB of heap. It was not tried on many machines.
 
 Left: a large file's upload and first ticket could begin during the join, and a writer need not read its own tickets back. Each is about 30 ms by the trace.
 

@@ -42,6 +42,12 @@ import picocli.CommandLine.Option;
     description =
         "Do this user's commands in one warm process or, with --root, the cluster's jobs. It runs until SIGTERM or SIGINT.")
 final class WorkerCommand implements Callable<Integer> {
+  /** Others, such as AWS_CA_BUNDLE, are set on machines that never use S3. */
+  private static final String S3_SETTING = "AWS_(REGION|PROFILE|ENDPOINT_URL.*)";
+
+  /** A smaller budget has no room beside its heap for code that it may never need. */
+  private static final long LEAST_HEAP_TO_WARM_UP = 512 << 20;
+
   @Option(
       names = "--root",
       paramLabel = "DIR",
@@ -115,7 +121,7 @@ final class WorkerCommand implements Callable<Integer> {
     try (LocalWorker worker = new LocalWorker(namePrefix, heap, Commands::run)) {
       worker.start();
       Logger.getLogger(WorkerCommand.class.getName()).info(WorkerProcess.READY);
-      if (invocation.environment().keySet().stream().anyMatch(name -> name.startsWith("AWS_"))) {
+      if (invocation.environment().keySet().stream().anyMatch(name -> name.matches(S3_SETTING))) {
         warmUpS3(List.of());
       }
       awaitSignalOrRestart(worker::isIdle);
@@ -175,8 +181,10 @@ final class WorkerCommand implements Callable<Integer> {
             for (Location prefix : prefixes) {
               var _ = new OutputFolder(prefix).hasRecords();
             }
-            Locations.warmUpS3();
-            log.info("The S3 client is warm.");
+            if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_TO_WARM_UP) {
+              Locations.warmUpS3();
+              log.info("The S3 client is warm.");
+            }
           } catch (IOException e) {
             log.warning("Jobs in S3 may fail: " + FileErrors.reason(e) + ".");
           }

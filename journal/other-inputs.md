@@ -44,6 +44,8 @@ Only 5,000 could wait there, with a limit of 20,000 descriptors. A third of the 
 
 ## What stops the rest
 
+The manual's figures are of 8fe1d35f, on 16 busy cores of Zen 5. On 32 quiet threads of Zen 3, at 740adf3c, the ratios were: the plain hour 1.6, small files 1.2, CSV 1.98, `decode` 1.2, `export` 1.6, and the hour of integers 1.7. The seconds below are from there.
+
 | Work | Cause |
 |---|---|
 | `export` of UUIDs | Mostly the disk: about 1.2 GB take it 0.76 s at `dd`'s rate, and the export took 0.84 |

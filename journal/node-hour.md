@@ -94,6 +94,22 @@ Runs that name stretches, and comparisons in a dictionary that has outgrown the 
 
 A wrong guess was that the collector or a lock grows with 32 cores. Neither does.
 
+## In turns with the last release
+
+`bin/bench hourly --build-with-codes` on one old EPYC, in this order, with a new dictionary each time and every code checked.
+
+| Build | First load, s | Hours, s | Median core-seconds | Core-seconds that the host withheld from the whole run |
+|---|---|---|---|---|
+| c2d82069 | 47.3 | 7.46, 4.11, 4.29 | 87 | 14 |
+| be073444, with `--duckdb --plan UUID --rest 5` | 34.4 | 2.02, 1.38, 1.36, 1.53, 2.67, 1.51, 1.46, 1.39 | 35 | 28 |
+| DuckDB, in that run | 10.3 | 4.52, 4.74, 5.07, 5.04, 7.00, 5.67, 5.43, 5.35 | 123 | |
+| c2d82069 | 44.5 | 3.60, 3.60, 3.94 | 76 | 4 |
+| be073444 | 21.7 | 2.39, 4.06, 3.00, 1.32, 1.39 | 35 | 5 |
+| c2d82069 | 40.2 | 5.31, 3.84, 6.04 | 78 | 67 |
+| be073444 | 40.2 | 3.71, 2.40, 2.10, 1.97, 2.02 | 43 | 629 |
+
+Only the run with DuckDB had rests. The hours of 4.06 and 3.00 s took the usual core-seconds, so they waited, probably for the disk after the first load. `dd` needed 15.4 s for a first load's bytes.
+
 ## What is next
 
 - Let the third copy follow the commit when the disk is shared. That takes a third of the writes and a tenth of the work out of the join.

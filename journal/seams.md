@@ -11,6 +11,6 @@ The cache, the index, the stored format, the loads' routing and the writer were 
 | Writer | `Kernels` | [writer](writer.md) | 600-699 | |
 | Workers | `Invocation`, `Coder` | [workers](workers.md), [several-columns](several-columns.md) | 700-799 | Splitting text files, or any in `decode` |
 | Dictionaries | | [dictionaries](dictionaries.md), [joined-loads](joined-loads.md), [sealed-versions](sealed-versions.md) | 800-899 | Backups by the nodes: workers make them |
-| Counts | | [bitmap-tables](bitmap-tables.md) | | Several threads for one Flight stream |
+| Counts | | [bitmap-tables](bitmap-tables.md) | | |
 
 Format 4 has no mixed clusters, so new fields take plain tags. A stored zero must mean what 0.4.0 did.

@@ -266,36 +266,13 @@ public final class ShardHolding {
         break;
       }
       missing.add(step);
-      if (hasSpareAfter(step)) {
+      if (soundSpares().anyMatch(spare -> spare.parentDigest() == step.segment().shardDigest())) {
         break;
       }
     }
     return missing.isEmpty() || current.through().version() < from.version()
         ? Optional.empty()
         : Optional.of(new RepairWriter.Gap(shard, current.digest(), missing));
-  }
-
-  /**
-   * A small gap together with those after it, and the staged segments between them. Fetching a few
-   * strings again costs far less than a pass for each gap, which busy loads could outrun for ever.
-   */
-  public synchronized RepairWriter.Gap widen(RepairWriter.Gap gap, List<Step> steps) {
-    int first = steps.indexOf(gap.steps().getFirst());
-    int end = first + gap.steps().size();
-    long count = gap.strings();
-    for (int next = end; next < steps.size(); next++) {
-      count += steps.get(next).segment().count();
-      if (count > RepairWriter.Gap.MOST_WHEN_WIDENED || hasSpareAfter(steps.get(next - 1))) {
-        break;
-      } else if (usable(steps.get(next).staging()) == null) {
-        end = next + 1;
-      }
-    }
-    return new RepairWriter.Gap(shard, gap.parentDigest(), steps.subList(first, end));
-  }
-
-  private boolean hasSpareAfter(Step step) {
-    return soundSpares().anyMatch(spare -> spare.parentDigest() == step.segment().shardDigest());
   }
 
   /** Every committed slab, even those that are damaged: their other pages still serve a repair. */

@@ -166,7 +166,7 @@ final class Repair {
             2 * FILES_FILLED_AT_ONCE,
             i -> {
               if (!hasGained || !turn.passed()) {
-                writeFile(byFile.get(i), window, filling, threads);
+                writeFile(byFile.get(i), filling, threads);
               }
             });
     if (hasGained && trouble.isEmpty()) {
@@ -202,40 +202,18 @@ final class Repair {
     return Math.max(machine.workers(), waiting);
   }
 
-  private void writeFile(
-      List<RepairWriter.Gap> gaps, History.Window window, Permits filling, int threads) {
+  private void writeFile(List<RepairWriter.Gap> gaps, Permits filling, int threads) {
     try (RepairFile file = shards.holdings.newRepairFile()) {
       files.add(file);
       filling.run(
-          () ->
-              machine
-                  .scheduler()
-                  .parallel(gaps.size(), threads, i -> fetchWidest(file, gaps.get(i), window)));
+          () -> machine.scheduler().parallel(gaps.size(), threads, i -> fetch(file, gaps.get(i))));
       if (file.publish()) {
         hasGained = true;
       }
     }
   }
 
-  /** What is staged here may be the only sound copy, and then the gap has to stop before it. */
-  private void fetchWidest(RepairFile file, RepairWriter.Gap gap, History.Window window) {
-    RepairWriter.Gap wide =
-        shards
-            .holdings
-            .find(gap.shard())
-            .map(it -> it.widen(gap, window.steps(gap.shard())))
-            .orElse(gap);
-    String obstacle = fetch(file, wide);
-    if (!obstacle.isEmpty() && !wide.equals(gap)) {
-      obstacle = fetch(file, gap);
-    }
-    if (!obstacle.isEmpty()) {
-      trouble = obstacle;
-    }
-  }
-
-  /** Returns what kept it from finishing; empty if nothing is wrong. */
-  private String fetch(RepairFile file, RepairWriter.Gap gap) {
+  private void fetch(RepairFile file, RepairWriter.Gap gap) {
     RepairWriter writer = file.newWriter(gap);
     List<Integer> sources = sourcesOf(gap.shard());
     try {
@@ -254,8 +232,10 @@ final class Repair {
         if (count > 0) {
           underWay.merge(gap.shard(), block.length + (long) INDEX_BYTES * count, Long::sum);
           if (wouldReachReserve()) {
-            return "It has no room for shard %d of '%s'. Free some space, or add nodes."
-                .formatted(gap.shard(), shards.spec.name());
+            trouble =
+                "It has no room for shard %d of '%s'. Free some space, or add nodes."
+                    .formatted(gap.shard(), shards.spec.name());
+            return;
           }
           machine.throttle().giveWay(shards.spec, writer.wantedFirstCodes()[0], missingStrings);
           writer.add(block);
@@ -264,19 +244,20 @@ final class Repair {
         } else if (++misses < sources.size()) {
           source = (source + 1) % sources.size();
         } else if (shards.backup.isRestoring) {
-          return "";
+          return;
         } else {
-          return "It can't repair shard %d of '%s': no running node has code %d. Start the shard's other nodes."
-              .formatted(gap.shard(), shards.spec.name(), writer.wantedFirstCodes()[0]);
+          trouble =
+              "It can't repair shard %d of '%s': no running node has code %d. Start the shard's other nodes."
+                  .formatted(gap.shard(), shards.spec.name(), writer.wantedFirstCodes()[0]);
+          return;
         }
       }
       writer.finish();
-      return "";
     } catch (PermacodeException e) {
       if (e.kind() != Kind.DAMAGED) {
         throw e;
       }
-      return e.getMessage();
+      trouble = e.getMessage();
     } finally {
       underWay.remove(gap.shard());
     }

@@ -112,3 +112,21 @@ Only moves gave way, by resting three times as long as they had worked. That sti
 - Only the fetcher rests. A source that is not asked does nothing.
 
 In the same run, three hours beside a rebuild took 1.84, 1.81 and 1.78 s, each with all 256 replicas still to copy at its end. The three usual ones before, just after a restart, took 4.35, 2.28 and 1.77.
+
+## Starved by the low priority of bulk work
+
+`bin/faults run --only workers,s3` on 4 cores once waited in vain for 90 s for the cluster to heal. Since 9a3e1a97 a node stages, repairs, serves repairs and verifies at nice 10,
+while the trial's clients fill the same cores at nice 0. A node of 256 MB repairs on two threads, with a call for each of 256 shards. It misses more loads during each pass, so it needs several.
+
+Two builds with added logging ran those trials side by side, each on 4 cores of a busy machine. Each ran once, and was stopped after 4 to 6 minutes, before a verdict.
+
+| | Nice 10, and the wider gaps below | No priorities |
+|---|---|---|
+| A call, in passes over all shards | 80 to 167 ms | 27 to 44 ms |
+| Such a pass | 12 to 28 s | 4 to 6 s |
+| A verify of 256 shards | 8 to 34 s | 4 to 15 s |
+| Longest wait for a clean verify | about 118 s | about 22 s |
+
+The first guess was the race under "Left". aad9be94 fetches through staged loads, which cuts 20 calls to 2 in the simulator. In the trial it widened the passes by 0 to 9%, so it was removed.
+
+Not tried: lowering only the loads' threads, or more than two calls at once on a small node.

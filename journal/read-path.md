@@ -150,13 +150,13 @@ So the goal needs both sides to be several times cheaper. Joining waiting calls 
 
 ### Priorities
 
-A node now runs loads, repairs and its compilers at niceness 10 (`Scheduler.forBulk`, `cli/support/Priorities`). Its other threads ask for slices of 0.5 ms. A thread can't raise its priority again, and
+These were removed again, since they [starved catching up](catching-up.md#starved-by-the-low-priority-of-bulk-work). A node ran loads, repairs and its compilers at niceness 10 (`Scheduler.forBulk`, `cli/support/Priorities`). Its other threads ask for slices of 0.5 ms. A thread can't raise its priority again, and
 passes it on, so there are two pools, and a lowered thread never starts one for the other. Each figure is the p99 of three hours, in ms.
 
 | | First machine, set from outside | Second machine |
 |---|---|---|
 | No priorities | 65, 78 | 66, 107 |
-| **The node's (kept)** | | 29; after restarts, 39, 46 |
+| The node's (9a3e1a97) | | 29; after restarts, 39, 46 |
 | The local worker's session at niceness 19 | 32 | |
 | That, and short slices | 29 | |
 | That worker, and `AlwaysPreTouch` | 44 | |

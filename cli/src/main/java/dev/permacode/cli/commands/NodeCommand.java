@@ -1,7 +1,6 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
-import dev.permacode.cli.support.Priorities;
 import dev.permacode.cli.support.Size;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.PortSecurity;
@@ -123,8 +122,7 @@ final class NodeCommand implements Callable<Integer> {
                 folder,
                 rack == null ? options : options.withRack(rack),
                 security,
-                witness.open(folder, security.resolve(options.address()), seeds.getFirst()),
-                Priorities.schedulerOfANode());
+                witness.open(folder, security.resolve(options.address()), seeds.getFirst()));
         var _ = http == null ? null : Monitor.start(http, names, security, process.node())) {
       // As wrong usage, which no supervisor should retry: a copy would wait for the original's
       // place.

@@ -41,11 +41,6 @@ public interface Scheduler {
     return cleanUp.get();
   }
 
-  /** The same, for long work. Where cores are short, its tasks may give way to this one's. */
-  default Scheduler forBulk() {
-    return this;
-  }
-
   default void sleep(Duration duration) {
     await(new CompletableFuture<Boolean>(), duration);
   }

@@ -8,7 +8,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -17,7 +16,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The real clock and real threads. They are platform threads because the kernel preempts them: a
@@ -35,7 +33,6 @@ public final class SystemScheduler implements Scheduler {
   private final SecureRandom random = new SecureRandom();
   private final Executor threads;
   private final int parallelism;
-  private final @Nullable Scheduler bulk;
 
   public SystemScheduler() {
     this(Runtime.getRuntime().availableProcessors());
@@ -46,49 +43,8 @@ public final class SystemScheduler implements Scheduler {
   }
 
   SystemScheduler(int parallelism, Executor threads) {
-    this(parallelism, threads, null);
-  }
-
-  private SystemScheduler(int parallelism, Executor threads, @Nullable Scheduler bulk) {
     this.parallelism = Math.max(1, parallelism);
     this.threads = threads;
-    this.bulk = bulk;
-  }
-
-  /**
-   * One that has other threads {@link #forBulk}, each of which first lowers its own priority. Any
-   * thread that one of those started would inherit that, so they leave it to another.
-   */
-  public static Scheduler withBulkThreads(Runnable lowerPriority) {
-    int cores = Runtime.getRuntime().availableProcessors();
-    ThreadLocal<Boolean> isLowered = ThreadLocal.withInitial(() -> false);
-    ThreadFactory lowering =
-        task ->
-            daemon(
-                () -> {
-                  isLowered.set(true);
-                  lowerPriority.run();
-                  task.run();
-                });
-    Scheduler usual = new SystemScheduler();
-    ThreadPoolExecutor starter =
-        new ThreadPoolExecutor(
-            1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), SystemScheduler::daemon);
-    starter.prestartCoreThread();
-    Executor prompt =
-        task -> {
-          if (isLowered.get()) {
-            starter.execute(() -> usual.execute(task));
-          } else {
-            SHARED_THREADS.execute(task);
-          }
-        };
-    return new SystemScheduler(cores, prompt, new SystemScheduler(cores, poolOf(lowering)));
-  }
-
-  @Override
-  public Scheduler forBulk() {
-    return bulk == null ? this : bulk;
   }
 
   static Executor poolOf(ThreadFactory factory) {

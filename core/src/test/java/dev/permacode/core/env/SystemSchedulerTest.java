@@ -5,40 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class SystemSchedulerTest {
-  @Test
-  void onlyBulkTasksRunAtTheLowerPriorityWhoeverStartsThem() {
-    InheritableThreadLocal<String> priority = new InheritableThreadLocal<>();
-    Scheduler prompt = SystemScheduler.withBulkThreads(() -> priority.set("low"));
-    Supplier<String> own = () -> Objects.requireNonNullElse(priority.get(), "usual");
-    CompletableFuture<Boolean> allStarted = new CompletableFuture<>();
-    Supplier<String> waiting =
-        () -> {
-          prompt.join(allStarted);
-          return own.get();
-        };
-
-    List<CompletableFuture<String>> started =
-        prompt.join(
-            prompt
-                .forBulk()
-                .fork(() -> Stream.generate(() -> prompt.fork(waiting)).limit(200).toList()));
-    // It is started last, so by then there are more tasks than idle threads.
-    prompt.forBulk().execute(() -> prompt.execute(() -> allStarted.complete(true)));
-
-    assertThat(started).map(prompt::join).containsOnly("usual");
-    assertThat(prompt.join(prompt.forBulk().fork(own))).isEqualTo("low");
-  }
-
   @Test
   void aTaskRunsOnceAfterALimitOnThreadsHasPassed() {
     AtomicInteger refusals = new AtomicInteger(3);

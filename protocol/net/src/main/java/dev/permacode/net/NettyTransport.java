@@ -95,8 +95,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
    */
   public NettyServer listen(
       Address address, PortSecurity security, Service service, long budgetBytes) {
-    // Now, since a thread takes its priority from the one that starts it.
-    loops.forEach(loop -> loop.execute(() -> {}));
     return new NettyServer(loops, address, security, service, budgetBytes);
   }
 

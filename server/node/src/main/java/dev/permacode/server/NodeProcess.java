@@ -51,18 +51,9 @@ public final class NodeProcess implements AutoCloseable {
   /** Starts a node that keeps all of its state in the folder, and returns once it listens. */
   public static NodeProcess start(
       Path folder, NodeOptions options, PortSecurity security, Witness witness) {
-    return start(folder, options, security, witness, new SystemScheduler());
-  }
-
-  public static NodeProcess start(
-      Path folder,
-      NodeOptions options,
-      PortSecurity security,
-      Witness witness,
-      Scheduler scheduler) {
     NodeProcess process = new NodeProcess();
     try {
-      process.open(folder.toAbsolutePath(), options, security, witness, scheduler);
+      process.open(folder.toAbsolutePath(), options, security, witness);
       return process;
     } catch (IOException e) {
       process.close();
@@ -74,8 +65,7 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  private void open(
-      Path folder, NodeOptions options, PortSecurity security, Witness witness, Scheduler scheduler)
+  private void open(Path folder, NodeOptions options, PortSecurity security, Witness witness)
       throws IOException {
     Path data = createDurably(folder.resolve("data"));
     Disk disk =
@@ -88,7 +78,7 @@ public final class NodeProcess implements AutoCloseable {
     if (lock.tryLock() == null) {
       throw PermacodeException.invalid("Another node is using " + folder + ".");
     }
-
+    Scheduler scheduler = new SystemScheduler();
     int networkThreads =
         Math.clamp(options.memoryBytes() >> 28, 1, Math.ceilDiv(scheduler.parallelism(), 4));
     NettyTransport transport =

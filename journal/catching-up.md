@@ -127,6 +127,6 @@ Two builds with added logging ran those trials side by side, each on 4 cores of 
 | A verify of 256 shards | 8 to 34 s | 4 to 15 s |
 | Longest wait for a clean verify | about 118 s | about 22 s |
 
-The first guess was the race under "Left". aad9be94 fetches through staged loads, which cuts 20 calls to 2 in the simulator. In the trial it widened the passes by 0 to 9%, so it was removed.
+The first guess was the race under "Left". f5b1df14 fetches through staged loads, which cuts 20 calls to 2 in the simulator. In the trial it widened the passes by 0 to 9%, so it was removed.
 
 So the priorities were taken out, and with them their gain for small reads in [read-path.md](read-path.md#priorities). Not tried: lowering only the loads' threads, or more than two calls at once on a small node.

@@ -51,7 +51,7 @@ public final class GatewayProcess implements Closeable {
   public JsonNode call(String python, Map<String, Object> job) throws IOException {
     Map<String, Object> fields = new HashMap<>(job);
     fields.putAll(addresses);
-    fields.put("package", System.getProperty("bench.checkout", ".") + "/connectors/python/src");
+    fields.put("package", cluster.launcher().resolveSibling("../connectors/python/src").toString());
     fields.put("pid", process.pid());
     try (InputStream script =
         Objects.requireNonNull(getClass().getResourceAsStream("/gateway/gateway_bench.py"))) {

@@ -38,9 +38,14 @@ public final class GatewayProcess implements Closeable {
     command.addAll(arguments);
     addresses =
         Map.of(
-            "flight", (cluster.credential().isPresent() ? "grpc+tls://" : "grpc://") + flight,
-            "http", "//" + http,
-            "credential", cluster.credential().map(Path::toString).orElse(""));
+            "flight",
+            (cluster.credential().isPresent() ? "grpc+tls://" : "grpc://") + flight,
+            "http",
+            "//" + http,
+            "package",
+            cluster.launcher().resolveSibling("../connectors/python/src").toString(),
+            "credential",
+            cluster.credential().map(Path::toString).orElse(""));
     process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
     if (process.inputReader().readLine() == null) {
       throw new BenchException("The gateway did not start.");
@@ -51,7 +56,7 @@ public final class GatewayProcess implements Closeable {
   public JsonNode call(String python, Map<String, Object> job) throws IOException {
     Map<String, Object> fields = new HashMap<>(job);
     fields.putAll(addresses);
-    fields.put("package", cluster.launcher().resolveSibling("../connectors/python/src").toString());
+
     fields.put("pid", process.pid());
     try (InputStream script =
         Objects.requireNonNull(getClass().getResourceAsStream("/gateway/gateway_bench.py"))) {

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 final class ArchiveFiles implements Archive {
   private static final System.Logger LOG = System.getLogger(ArchiveFiles.class.getName());
   private static final String PREFIX = "sealed-";
-  private static final String DRAFT = "sealing.tmp";
+  static final String DRAFT = "sealing.tmp";
   private static final int ENTRY_BYTES = 3 * Integer.BYTES;
 
   private final Voter voter;

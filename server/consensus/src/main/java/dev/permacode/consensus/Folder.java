@@ -45,11 +45,16 @@ final class Folder {
   }
 
   /**
-   * Reads the log, and changes nothing. If it is damaged, the node is no longer the voter that it
-   * was. It keeps the entries before the damage, which may be the best that survive.
+   * Reads the log, and changes nothing but a leftover draft. If the log is damaged, the node is no
+   * longer the voter that it was. It keeps the entries before the damage, which may be the best
+   * that survive.
    */
   Log open(Owner blank) {
-    hasSetAside = disk.list().stream().anyMatch(name -> name.startsWith(SET_ASIDE));
+    List<String> names = disk.list();
+    hasSetAside = names.stream().anyMatch(name -> name.startsWith(SET_ASIDE));
+    if (names.contains(ArchiveFiles.DRAFT)) {
+      dropArchiveDraft();
+    }
     LogFile.Found found = LogFile.read(disk);
     Log log = found.log();
     boolean usable = log != null && snapshots.isIntact(log.snapshot());
@@ -69,6 +74,15 @@ final class Folder {
     log.learnTerms(snapshots.termStarts(log.snapshot()));
     log.askForNewFile();
     return log;
+  }
+
+  /** A voter that has lost its seat applies no more entries, so it would never tidy this. */
+  private void dropArchiveDraft() {
+    try {
+      disk.delete(ArchiveFiles.DRAFT);
+    } catch (PermacodeException nextTime) {
+      LOG.log(Level.DEBUG, nextTime.getMessage());
+    }
   }
 
   void setAsideBeforeNextSave() {

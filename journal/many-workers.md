@@ -69,3 +69,9 @@ The machines also spent 156 core-seconds outside our processes, where their traf
 
 **Why it is not 100 core-seconds.** By the classes in 25 machines' stacks, a node's samples were 36% search, 24% staging, 13% compiler, 10% network and 4% index. A third of a worker's were still the compiler, in hours 11 and 12.
 Search and staging alone are the whole goal. A piece has about 60 mixed ids, so little is shared between strings.
+
+## Questions for the next runs
+
+5. Over a third of a machine's time goes outside our processes. How many packets does an hour take, and what does one cost there? Loopback has no such cost.
+6. Which flags of the compiler suit workers and nodes on two cores? One machine's runs vary by more than the flags do. Here each set has 50 machines in the same hours.
+7. A quarter of the shards makes pieces four times as long. Does that shorten the hour, or do the slowest machines decide it all the same?

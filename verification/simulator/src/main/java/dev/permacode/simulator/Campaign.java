@@ -3,15 +3,15 @@ package dev.permacode.simulator;
 import dev.permacode.simulator.Simulation.Outcome;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Coverage;
-import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,22 +53,39 @@ record Campaign(String unit, SortedMap<Long, Outcome> outcomes) {
         .toList();
   }
 
-  /** The kinds of message that some run lists. */
-  Set<String> kinds(Function<Coverage, Set<String>> list) {
-    return outcomes.values().stream()
-        .flatMap(outcome -> list.apply(outcome.coverage()).stream())
-        .collect(Collectors.toCollection(TreeSet::new));
+  /**
+   * How many seeds reached each thing that some seed must: every {@link Case}, and the arrival,
+   * minutes late, of every kind of message that any of them sent.
+   */
+  Map<String, Long> reached() {
+    Map<String, Long> seeds = new LinkedHashMap<>();
+    for (Case which : Case.values()) {
+      seeds.put(which.name(), seedsThatReached(which));
+    }
+    for (String kind :
+        coverage().flatMap(run -> run.sent().stream()).distinct().sorted().toList()) {
+      seeds.put("minutes late: " + kind, seedsWhere(run -> run.minutesLate().contains(kind)));
+    }
+    return seeds;
   }
 
   long seedsThatReached(Case which) {
-    return outcomes.values().stream()
-        .filter(outcome -> outcome.coverage().reached().contains(which))
-        .count();
+    return seedsWhere(run -> run.reached().contains(which));
   }
 
+  private long seedsWhere(Predicate<Coverage> test) {
+    return coverage().filter(test).count();
+  }
+
+  private Stream<Coverage> coverage() {
+    return outcomes.values().stream().map(Outcome::coverage);
+  }
+
+  /** The rarest come last. */
   String cases() {
-    return Arrays.stream(Case.values())
-        .map(which -> "%,9d  %s%n".formatted(seedsThatReached(which), which))
+    return reached().entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .map(each -> "%,9d  %s%n".formatted(each.getValue(), each.getKey()))
         .collect(Collectors.joining());
   }
 

@@ -13,6 +13,7 @@ import dev.permacode.simulator.workload.FlippedBitDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
 import dev.permacode.simulator.workload.OldPulseDrill;
+import dev.permacode.simulator.workload.PausedWriterDrill;
 import dev.permacode.simulator.workload.ScrubDrill;
 import dev.permacode.simulator.workload.SnapshotDrill;
 import dev.permacode.simulator.workload.StalledCommitDrill;
@@ -159,6 +160,10 @@ final class Simulation {
         List.of(DeadFileDrill::run, OldPulseDrill::run, StalledCommitDrill::run);
     if (chance.oneIn(4)) {
       chance.pick(rarer).accept(workload);
+      heal();
+    }
+    if (chance.oneIn(20)) {
+      PausedWriterDrill.run(workload);
       heal();
     }
     if (chance.oneIn(4)) {

@@ -3,7 +3,6 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.simulator.cluster.Case;
-import dev.permacode.simulator.cluster.Coverage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +19,10 @@ class SimulationTest {
     Campaign campaign = Campaign.run("seed", 1, SEEDS, 10, SimulationTest::runAndTell);
     System.out.println(campaign.cases() + campaign.summary());
     assertThat(campaign.failures()).as("see each with: bin/simulate replay SEED").isEmpty();
-    assertThat(Case.values()).filteredOn(which -> campaign.seedsThatReached(which) == 0).isEmpty();
-    assertThat(campaign.kinds(Coverage::minutesLate))
-        .isNotEmpty()
-        .containsAll(campaign.kinds(Coverage::sent));
+    assertThat(campaign.reached().entrySet())
+        .hasSizeGreaterThan(Case.values().length)
+        .filteredOn(seeds -> seeds.getValue() == 0)
+        .isEmpty();
   }
 
   /** The campaign takes minutes, so a failure is printed as soon as it is found. */

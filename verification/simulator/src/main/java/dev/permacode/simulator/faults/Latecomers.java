@@ -7,8 +7,10 @@ import dev.permacode.simulator.world.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -60,6 +62,12 @@ final class Latecomers implements Network.Detainer {
     stormy = true;
     int percent = chance.pickOf(10, 100);
     deliverWithin(span, kept.stream().filter(_ -> chance.percent(percent)).toList());
+  }
+
+  /** For a storm that has just started, and may have drawn only a tenth of the messages. */
+  void addOldestOfEachKind(Duration span) {
+    Set<String> kinds = new HashSet<>();
+    deliverWithin(span, kept.stream().filter(message -> kinds.add(message.kind)).toList());
   }
 
   /** Lets minutes pass, so that everything kept so far is that late. */

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 public final class Nemesis {
   private static final int MAX_HOSTS = 7;
+  private static final Duration ECHO = Duration.ofSeconds(2);
 
   private final Cluster cluster;
   private final Chance chance;
@@ -64,17 +65,19 @@ public final class Nemesis {
 
   /** Repeats old messages for a moment, with no other fault. */
   public void echo() {
-    Duration span = Duration.ofSeconds(2);
-    latecomers.startStorm(span);
-    cluster.world.after(span, latecomers::endStorm);
+    latecomers.startStorm(ECHO);
+    cluster.world.after(ECHO, latecomers::endStorm);
   }
 
-  /** Now and then does that once more, minutes later. Some messages are sent only in the drills. */
+  /**
+   * Does that once more, minutes later, in every run that keeps messages. So a kind that only a
+   * drill or a rare seed sends arrives late too.
+   */
   public void echoMinutesLater() {
-    // Few seeds lose history, and some seed of every campaign must deliver a Resume late.
-    if (hasLatecomers && chance.oneIn(cluster.truth.isFrozen() ? 2 : 8)) {
+    if (hasLatecomers) {
       latecomers.age();
       echo();
+      latecomers.addOldestOfEachKind(ECHO);
       cluster.world.runFor(Duration.ofSeconds(5));
     }
   }

@@ -80,6 +80,26 @@ final class Resumption {
     }
   }
 
+  /** For when no node has the strings of the versions that are kept. */
+  void tryWithoutStrings() {
+    operate(
+        client ->
+            require(
+                patiently(() -> lacksAShard(client)), "a dictionary goes on without its strings"));
+  }
+
+  private boolean lacksAShard(Permacode client) {
+    try {
+      client.resume(Cluster.DICTIONARY, highest);
+      return false;
+    } catch (PermacodeException failure) {
+      if (!failure.getMessage().contains("No running node has version")) {
+        throw failure;
+      }
+      return true;
+    }
+  }
+
   /** That word is refused, and must not open this dictionary. */
   void tryAnotherDictionary() {
     operate(

@@ -9,10 +9,13 @@ import dev.permacode.simulator.world.SimProcess;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Takes every disk back to a snapshot, so that only the witness knows of the later versions. It may
  * be out of reach at first. The cluster must stop, and go on only above every code that was given.
+ * A first try may forget the strings, and must not be resumed.
  */
 public final class SnapshotDrill {
   private SnapshotDrill() {}
@@ -24,13 +27,21 @@ public final class SnapshotDrill {
     Map<Host, Drive.Image> snapshots = new LinkedHashMap<>();
     cluster.hosts().forEach(host -> snapshots.put(host, host.drive().imageAfterPowerLoss()));
     int kept = cluster.ledger.latest();
+    boolean hadStrings = cluster.ledger.entries().stream().anyMatch(it -> !it.added().isEmpty());
     for (int left = cluster.chance.between(1, 3); left > 0; left--) {
       workload.commitOneMore();
     }
     Resumption resumption = new Resumption(workload, kept);
 
-    cluster.world.log("FAULT", () -> "every disk goes back to its snapshot");
     cluster.ledger.loseVersionsAfter(kept);
+    if (hadStrings && cluster.chance.oneIn(2)) {
+      cluster.world.log("FAULT", () -> "every disk goes back to its snapshot, but for the strings");
+      snapshots.forEach((host, image) -> host.stopWith(withoutPacks(image)));
+      AmnesiaDrill.restartAndAwaitHalt(workload);
+      resumption.tryWithoutStrings();
+      cluster.coverage.reach(Case.RESUME_REFUSED_FOR_A_LACKING_SHARD);
+    }
+    cluster.world.log("FAULT", () -> "every disk goes back to its snapshot");
     snapshots.forEach(Host::stopWith);
     cluster.witness.setHealth(cluster.chance.pick(List.of(SimWitness.Health.values())));
     cluster.world.after(
@@ -40,5 +51,11 @@ public final class SnapshotDrill {
     cluster.coverage.reach(Case.RESTORE_OF_EVERY_DISK_HALTS_LOADS);
     resumption.tryTooLow();
     resumption.run(echo);
+  }
+
+  private static Drive.Image withoutPacks(Drive.Image image) {
+    SortedMap<String, byte[]> files = new TreeMap<>(image.files());
+    files.keySet().removeIf(name -> name.endsWith(".pack"));
+    return new Drive.Image(files);
   }
 }

@@ -66,7 +66,7 @@ public final class CatalogClient {
   public CatalogClient(Scheduler scheduler, Transport transport, List<Address> addresses) {
     this.scheduler = scheduler;
     this.transport = transport;
-    this.addresses = List.copyOf(addresses);
+    this.addresses = addresses.stream().distinct().toList();
   }
 
   /** From now on, talks only to this cluster. */

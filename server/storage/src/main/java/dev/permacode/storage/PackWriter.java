@@ -24,7 +24,7 @@ final class PackWriter implements AutoCloseable {
    * In a larger file, copies are written around the cache. Touching so much new memory would slow
    * the load, which seldom reads them. See journal/first-load.md.
    */
-  private static final long MOST_BYTES_WITH_CACHED_COPIES = 1L << 30;
+  private static final long MOST_BYTES_WITH_CACHED_COPIES = Long.getLong("x.copies", 1L) << 30;
 
   private final Scheduler scheduler;
   private final Cache cache;

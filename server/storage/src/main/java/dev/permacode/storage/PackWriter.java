@@ -20,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * one only when it is durable; closing the writer before that removes it.
  */
 final class PackWriter implements AutoCloseable {
-  /**
-   * In a larger file, copies are written around the cache. Touching so much new memory would slow
-   * the load, which seldom reads them. See journal/first-load.md.
-   */
-  private static final long MOST_BYTES_WITH_CACHED_COPIES = Long.getLong("x.copies", 1L) << 30;
-
   private final Scheduler scheduler;
   private final Cache cache;
   private final Disk disk;
@@ -36,7 +30,7 @@ final class PackWriter implements AutoCloseable {
   private long size;
   private boolean ended;
 
-  private record Started(CachedFile file, PackFile pack) {}
+  private record Started(Disk.File file, PackFile pack) {}
 
   PackWriter(Scheduler scheduler, Cache cache, DictionarySpec spec, Priority priority) {
     this.scheduler = scheduler;
@@ -77,14 +71,13 @@ final class PackWriter implements AutoCloseable {
   /** Writes bytes at the end of the file, and returns where. */
   long append(byte[] bytes, int length) {
     Disk.File file = started().file();
-    long position = reserve(length);
+    long position;
+    synchronized (this) {
+      position = size;
+      size += length;
+    }
     file.write(position, bytes, 0, length);
     return position;
-  }
-
-  private synchronized long reserve(int length) {
-    size += length;
-    return size - length;
   }
 
   /** Writes one extent of a slab that another node built, and returns where. */
@@ -93,12 +86,7 @@ final class PackWriter implements AutoCloseable {
         || !Pages.isSoundExtent(pages, header.salt(), extent)) {
       throw PermacodeException.damaged("A copy of shard " + header.shard() + " arrived damaged.");
     }
-    if (size() < MOST_BYTES_WITH_CACHED_COPIES) {
-      return append(pages, pages.length);
-    }
-    long position = reserve(pages.length);
-    started().file().writeAround(position, pages, 0, pages.length);
-    return position;
+    return append(pages, pages.length);
   }
 
   /** Enters a copy whose extents are all written. Its builder checked it before letting it out. */

@@ -15,7 +15,7 @@ import dev.permacode.core.strings.Strings;
 record Geometry(
     KeyedHash hash, int shards, int partitions, int blockBits, int pageBits, int stepBytes) {
   /** An hour's partition then fits a core's cache, and so does a block for each. */
-  private static final int PARTITIONS_WANTED = Integer.getInteger("x.parts", 2048);
+  private static final int PARTITIONS_WANTED = 2048;
 
   private static final int MOST_BLOCK_BITS = 5;
   private static final int LEAST_PAGE_BITS = 4;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The wave that is filling. No more streams add to it at once than it may have lanes. */
 final class Lanes {
   /** With more, a partition outgrows the cache, and fresh memory costs more than the repeats. */
-  private static final long MOST_SLOT_BYTES = Long.getLong("x.wave", 3200L) << 20;
+  private static final long MOST_SLOT_BYTES = 3200L << 20;
 
   private final Geometry geometry;
   private final int most;

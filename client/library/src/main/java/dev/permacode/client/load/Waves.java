@@ -80,7 +80,7 @@ public final class Waves implements AutoCloseable {
     this.wantCodes = wantCodes;
     this.send = send;
     this.spool = spool;
-    this.waveBytes = Math.max(Long.getLong("x.wave", 0L) << 20 | 1, Math.min(MAX_WAVE_BYTES, memory / 2));
+    this.waveBytes = Math.max(1, Math.min(MAX_WAVE_BYTES, memory / 2));
     this.geometry = Geometry.of(shardMap.hash, shards, waveBytes, scheduler.parallelism());
     this.lanes = new Lanes(geometry, scheduler.parallelism(), waveBytes);
     this.roomForPieces = memory / 16 / BYTES_PER_PIECE;

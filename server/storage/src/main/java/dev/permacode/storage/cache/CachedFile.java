@@ -189,22 +189,11 @@ public final class CachedFile implements Disk.File {
   /** What is written enters the cache, since copies, checks and the next loads will read it. */
   @Override
   public void write(long position, byte[] from, int offset, int length) {
-    write(position, from, offset, length, true);
-  }
-
-  /** Only the pages that it shares with other writes enter the cache. */
-  public void writeAround(long position, byte[] from, int offset, int length) {
-    write(position, from, offset, length, false);
-  }
-
-  private void write(long position, byte[] from, int offset, int length, boolean cached) {
     stored.write(position, from, offset, length);
     int head = Math.min(length, inPage(-position));
     int whole = (length - head) & -PAGE_BYTES;
     admitPart(position, from, offset, head);
-    if (cached) {
-      pages.put(keyAt(position + head), from, offset + head, whole, Tier.SPARE);
-    }
+    pages.put(keyAt(position + head), from, offset + head, whole, Tier.SPARE);
     admitPart(position + head + whole, from, offset + head + whole, length - head - whole);
   }
 

@@ -156,7 +156,9 @@ class SparkTest {
       Page page = Page.read("docs/spark.md");
       Path job = Files.write(folder.resolve("job.py"), page.examples("python"));
       page.check("python", submit.run(job));
+      // The one job that runs with the optimising compiler, as users' do.
       submit
+          .with("JAVA_TOOL_OPTIONS", "")
           .run(Cli.CHECKOUT.resolve("connectors/spark/src/test/python/spark_checks.py"))
           .succeeded();
       Cli.Running shell = cli.launchedBy(python.resolveSibling("spark-shell"), options).start();

@@ -2,58 +2,159 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.permacode.client.Dictionary;
+import dev.permacode.backup.Backup;
+import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.RestoreRun;
+import dev.permacode.backup.Watcher;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.MemoryLocation;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A node has lost its strings, and its disk spoils the first copies that it fetches. */
-class SpoiltCopyTest {
+/** A disk spoils the copies that a repair, a move or a restore writes to it. */
+class SpoiltCopyTest extends ScriptedCluster {
   private static final int SPOILT = 4;
+  private static final Duration UNTIL_SETTLED = Duration.ofSeconds(30);
+  private static final Strings ROWS =
+      Strings.of(IntStream.range(0, 40).mapToObj(row -> "1-" + row).toList());
+
+  /** Flips a bit in each of a host's next pack files. */
+  private final class BadDisk implements Observer {
+    final List<String> spoilt = new ArrayList<>();
+    final List<Integer> packsHeld = new ArrayList<>();
+    final Host host;
+    private final Damage.Shape shape;
+    private int left;
+
+    BadDisk(Host host, Damage.Shape shape, int files) {
+      this.host = host;
+      this.shape = shape;
+      left = files;
+      cluster.observe(this);
+    }
+
+    void mend() {
+      left = 0;
+    }
+
+    @Override
+    public void disk(SimProcess process, String operation, String file) {
+      // The device has nothing to spoil until after the sync.
+      String moment = shape == Damage.Shape.BIT_FLIPS ? "sync" : "rename";
+      if (process.equals(host.process())
+          && operation.equals(moment)
+          && file.contains(StoredFile.SUFFIX)
+          && left > 0) {
+        left--;
+        spoilt.add(file.replace(StoredFile.UNFINISHED, ""));
+        packsHeld.add(host.drive().packs().size());
+        host.drive().damage(file, new Damage(shape, 18, 19));
+      }
+    }
+  }
+
+  SpoiltCopyTest() {
+    super(new Scene(1, 3, 1, 64 << 20));
+    scene.world.allowLoggedErrors(false);
+  }
+
+  private long[] loadRows() {
+    long[] codes = call(it -> it.dictionary(IDS).load(ROWS).codes().array());
+    scene.world.runFor(Duration.ofSeconds(12));
+    return codes;
+  }
+
+  private void assertWhole(long[] codes) {
+    assertThat(call(it -> it.dictionary(IDS).verify(1)).problems()).isEmpty();
+    long[] found = call(it -> it.dictionary(IDS).at(1).find(ROWS).array());
+    assertThat(found).isEqualTo(codes);
+  }
 
   @Test
   void theyAreFoundAtOnceAndDoNotPileUp() {
-    Scene scene = new Scene(1, 3, 1, 64 << 20);
-    Scene.Client client = scene.new Client();
-    Dictionary ids = client.open();
-    client.call(_ -> scene.load(ids));
-    scene.world.runFor(Duration.ofSeconds(12));
-    Drive.Image image = scene.host(0).drive().currentImage();
+    long[] codes = loadRows();
+    Host host = scene.host(0);
+    Drive.Image image = host.drive().currentImage();
     NavigableMap<String, byte[]> files = new TreeMap<>(image.files());
-    scene.host(0).drive().packs().forEach(files::remove);
-    scene.host(0).stopWith(new Drive.Image(files, image.births()));
-    scene.host(0).startIfDown();
-    Drive drive = scene.host(0).drive();
-    List<String> spoilt = new ArrayList<>();
-    List<Integer> packsHeld = new ArrayList<>();
-    scene.cluster.observe(
-        new Observer() {
-          @Override
-          public void disk(SimProcess process, String operation, String file) {
-            if (process.equals(scene.host(0).process())
-                && operation.equals("sync")
-                && file.contains(StoredFile.SUFFIX)
-                && spoilt.size() < SPOILT) {
-              spoilt.add(file.replace(StoredFile.UNFINISHED, ""));
-              packsHeld.add(drive.packs().size());
-              drive.damage(file, new Damage(Damage.Shape.BIT_FLIPS, 18, 19));
-            }
-          }
+    host.drive().packs().forEach(files::remove);
+    host.stopWith(new Drive.Image(files, image.births()));
+    host.startIfDown();
+    BadDisk disk = new BadDisk(host, Damage.Shape.BIT_FLIPS, SPOILT);
+
+    scene.world.runFor(UNTIL_SETTLED);
+
+    assertThat(disk.spoilt).hasSize(SPOILT);
+    assertThat(disk.packsHeld).allMatch(count -> count <= 1);
+    assertThat(host.drive().packs()).hasSize(1).doesNotContainAnyElementsOf(disk.spoilt);
+    assertWhole(codes);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BIT_FLIPS", "BIT_FLIPS_ON_THE_DEVICE"})
+  void aDrainedNodeKeepsTheLastGoodCopyUntilItsSuccessorHasOne(Damage.Shape shape) {
+    call(it -> it.drop(IDS));
+    call(it -> it.create(IDS, DictionaryOptions.defaults().withShards(1).withReplicas(1)));
+    long[] codes = loadRows();
+    Host leaving =
+        cluster.hosts().stream().filter(it -> !it.drive().packs().isEmpty()).findAny().orElseThrow();
+    List<String> good = leaving.drive().packs();
+    cluster.addHost();
+    scene.world.runFor(A_WHILE);
+    List<BadDisk> others =
+        cluster.hosts().stream()
+            .filter(host -> !host.equals(leaving))
+            .map(host -> new BadDisk(host, shape, Integer.MAX_VALUE))
+            .toList();
+
+    call(
+        it -> {
+          it.drain(leaving.address());
+          return true;
         });
+    scene.world.runFor(UNTIL_SETTLED);
 
-    scene.world.runFor(Duration.ofSeconds(30));
+    assertThat(others).anyMatch(disk -> !disk.spoilt.isEmpty());
+    assertThat(leaving.drive().packs()).isEqualTo(good);
 
-    assertThat(spoilt).hasSize(SPOILT);
-    assertThat(packsHeld).allMatch(count -> count <= 1);
-    assertThat(drive.packs()).hasSize(1).doesNotContainAnyElementsOf(spoilt);
-    assertThat(client.call(_ -> ids.verify(1)).problems()).isEmpty();
+    others.forEach(BadDisk::mend);
+    assertThat(scene.world.runUntil(() -> leaving.drive().packs().isEmpty(), Scene.LIMIT)).isTrue();
+    leaving.retire();
+    assertWhole(codes);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BIT_FLIPS", "BIT_FLIPS_ON_THE_DEVICE"})
+  void aRestoresOnlyGoodCopyReplacesTheOthers(Damage.Shape shape) {
+    long[] codes = loadRows();
+    MemoryLocation backup = new MemoryLocation();
+    call(it -> BackupRun.backUp(it, IDS, backup, Watcher.NONE));
+    call(it -> it.drop(IDS));
+    scene.world.runFor(A_WHILE);
+    List<BadDisk> disks =
+        List.of(new BadDisk(scene.host(0), shape, SPOILT), new BadDisk(scene.host(1), shape, 1));
+
+    call(it -> RestoreRun.restore(it, Backup.open(backup, OptionalLong.empty()), IDS, 3, Watcher.NONE));
+    scene.world.runFor(UNTIL_SETTLED);
+
+    for (BadDisk disk : disks) {
+      assertThat(disk.left).isZero();
+      assertThat(disk.host.drive().packs()).hasSize(1).doesNotContainAnyElementsOf(disk.spoilt);
+    }
+    assertWhole(codes);
   }
 }

@@ -47,24 +47,34 @@ public record Bucket(String direct, String failing) {
   }
 
   public void create() {
-    var _ = request("", "-XPUT");
+    var _ = require("", "-XPUT");
   }
 
   void put(String key, Path file) {
-    var _ = request(key, "-T", file.toString());
+    var _ = require(key, "-T", file.toString());
   }
 
   Optional<String> get(String key) {
     return request(key);
   }
 
-  /** The first thousand. */
   List<String> keysBelow(String prefix) {
-    return LISTED
-        .matcher(request("?list-type=2&prefix=" + URLEncoder.encode(prefix, UTF_8)).orElseThrow())
-        .results()
-        .map(key -> key.group(1))
-        .toList();
+    String listing = "?list-type=2&prefix=" + URLEncoder.encode(prefix, UTF_8);
+    List<String> keys = new ArrayList<>();
+    String from = "";
+    while (true) {
+      String page = require(listing + from);
+      LISTED.matcher(page).results().forEach(key -> keys.add(key.group(1)));
+      if (!page.contains("<IsTruncated>true<")) {
+        return keys;
+      }
+      from = "&start-after=" + URLEncoder.encode(keys.getLast(), UTF_8);
+    }
+  }
+
+  private String require(String path, String... options) {
+    return request(path, options)
+        .orElseThrow(() -> new IllegalStateException("The store answers 404 for lake/" + path));
   }
 
   /** Empty if there is no such object. */

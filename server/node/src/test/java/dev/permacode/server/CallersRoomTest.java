@@ -74,7 +74,9 @@ class CallersRoomTest implements Caller {
             reply -> reply instanceof Reply.Failure failure ? failure.message() : "answered");
   }
 
-  /** The larger is the most that a request may hold. At 7 bytes a code, another thread decodes it. */
+  /**
+   * The larger is the most that a request may hold. At 7 bytes a code, another thread decodes it.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1000, PackedBlock.MAX_COUNT})
   void aDecodeWaitsForRoomAndIsDroppedIfItsCallerGoes(int codes) {

@@ -23,8 +23,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A disk spoils the copies that a repair, a move or a restore writes to it. */
 class SpoiltCopyTest extends ScriptedCluster {
@@ -61,9 +59,9 @@ class SpoiltCopyTest extends ScriptedCluster {
           && file.contains(StoredFile.SUFFIX)
           && left > 0) {
         left--;
-        spoilt.add(file.replace(StoredFile.UNFINISHED, ""));
+        spoilt.add(file.substring(0, file.indexOf(StoredFile.UNFINISHED)));
         packsHeld.add(host.drive().packs().size());
-        host.drive().damage(file, new Damage(shape, 18, 19));
+        host.drive().damage(spoilt.getLast() + StoredFile.UNFINISHED, new Damage(shape, 18, 19));
       }
     }
   }
@@ -104,14 +102,25 @@ class SpoiltCopyTest extends ScriptedCluster {
     assertWhole(codes);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"BIT_FLIPS", "BIT_FLIPS_ON_THE_DEVICE"})
-  void aDrainedNodeKeepsTheLastGoodCopyUntilItsSuccessorHasOne(Damage.Shape shape) {
+  @Test
+  void aDrainedNodeKeepsTheLastGoodCopyUntilItsSuccessorHasOne() {
+    drainOntoBadDisks(Damage.Shape.BIT_FLIPS);
+  }
+
+  @Test
+  void itDoesSoThoughACacheHidesTheDamage() {
+    drainOntoBadDisks(Damage.Shape.BIT_FLIPS_ON_THE_DEVICE);
+  }
+
+  private void drainOntoBadDisks(Damage.Shape shape) {
     call(it -> it.drop(IDS));
     call(it -> it.create(IDS, DictionaryOptions.defaults().withShards(1).withReplicas(1)));
     long[] codes = loadRows();
     Host leaving =
-        cluster.hosts().stream().filter(it -> !it.drive().packs().isEmpty()).findAny().orElseThrow();
+        cluster.hosts().stream()
+            .filter(it -> !it.drive().packs().isEmpty())
+            .findAny()
+            .orElseThrow();
     List<String> good = leaving.drive().packs();
     cluster.addHost();
     scene.world.runFor(A_WHILE);
@@ -133,22 +142,25 @@ class SpoiltCopyTest extends ScriptedCluster {
 
     others.forEach(BadDisk::mend);
     assertThat(scene.world.runUntil(() -> leaving.drive().packs().isEmpty(), Scene.LIMIT)).isTrue();
-    leaving.retire();
     assertWhole(codes);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"BIT_FLIPS", "BIT_FLIPS_ON_THE_DEVICE"})
-  void aRestoresOnlyGoodCopyReplacesTheOthers(Damage.Shape shape) {
+  @Test
+  void aRestoresOnlyGoodCopyReplacesTheOthers() {
     long[] codes = loadRows();
     MemoryLocation backup = new MemoryLocation();
     call(it -> BackupRun.backUp(it, IDS, backup, Watcher.NONE));
     call(it -> it.drop(IDS));
     scene.world.runFor(A_WHILE);
     List<BadDisk> disks =
-        List.of(new BadDisk(scene.host(0), shape, SPOILT), new BadDisk(scene.host(1), shape, 1));
+        List.of(
+            new BadDisk(scene.host(0), Damage.Shape.BIT_FLIPS, SPOILT),
+            new BadDisk(scene.host(1), Damage.Shape.BIT_FLIPS_ON_THE_DEVICE, 1));
 
-    call(it -> RestoreRun.restore(it, Backup.open(backup, OptionalLong.empty()), IDS, 3, Watcher.NONE));
+    call(
+        it ->
+            RestoreRun.restore(
+                it, Backup.open(backup, OptionalLong.empty()), IDS, 3, Watcher.NONE));
     scene.world.runFor(UNTIL_SETTLED);
 
     for (BadDisk disk : disks) {

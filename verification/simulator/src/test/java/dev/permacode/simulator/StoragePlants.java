@@ -100,6 +100,10 @@ final class StoragePlants {
               "test SpoiltCopyTest theyAreFoundAtOnceAndDoNotPileUp",
               new Edit("storage.RepairFile", "holdings.hasDamage()", "false")),
           new Plant(
+              "R8 a drained node takes its successor's word for a copy that nobody has read",
+              "test SpoiltCopyTest itDoesSoThoughACacheHidesTheDamage",
+              new Edit("server.replica.Departures", "others.hasOnDisk(node, shard)", "true")),
+          new Plant(
               "R8 an old pulse lets an unreadable file go",
               new Edit(
                   "storage.PackHoldings", "progress.isClosedThrough(lastAttemptFound)", "true")),

@@ -76,6 +76,16 @@ class MonitorTest {
               .launchedBy(
                   "curl", "-fsS", "https://127.0.0.1:" + port + "/metrics", "--cacert", reader);
       assertThat(curl.run().status()).isNotZero();
+      // As the kubelet calls: with no certificate, no trust, and a name of its own.
+      Cli kubelet =
+          Cli.in(folder).launchedBy("curl", "-sk", "-H", "Host: pod.test", "-w", "%{http_code}");
+      String node = "https://127.0.0.1:" + port;
+      assertThat(kubelet.run(node + "/health").succeeded().out()).isEqualTo("\n200");
+      for (String path : List.of("/", "/ready", "/restartable", "/metrics")) {
+        assertThat(kubelet.run(node + path).succeeded().out())
+            .endsWith("403")
+            .doesNotContain("127.0.0.1", "permacode_");
+      }
 
       String text = curl.run("--cert", reader).succeeded().out();
 

@@ -232,8 +232,7 @@ final class ReleaseTest {
             "compile")
         .succeeded();
     cli.run("create", "user_id").succeeded();
-    String jar =
-        "dev/permacode/permacode-client-shaded/0.5.0/permacode-client-shaded-0.5.0.jar";
+    String jar = "dev/permacode/permacode-client-shaded/0.5.0/permacode-client-shaded-0.5.0.jar";
     page.check(
         "java",
         Cli.in(project)

@@ -1,6 +1,7 @@
 """Builds the dictionary, and plays each kind of hour."""
 
 import contextlib
+import functools
 import itertools
 import json
 import random
@@ -14,14 +15,19 @@ from .building import build
 from .cluster import Cluster
 from .loads import Loads, Outcome, tally
 from .machine import MIB
-from .options import Options
+from .options import FAILURES, Options
 from .other_work import OTHER_WORK
 from .processes import CantRun, Failed, run
 from .report import Report
 from .state import State
+from .workers import Workers
 
 # Before a steady hour, the returning strings of the hours between these are loaded again.
 HOURS_AGO = (96, 72, 48, 24, 12, 0)
+# A worker has compiled its code after so many.
+WARMING_HOURS = 5
+# A node is stopped once writers connect to it, and workers stay connected.
+NOT_ON_WORKERS = ("killed", "frozen", "pinned")
 PINNED_CALLS, KEYS_A_NODE = 8, 10
 # Three replicas of 32 bytes, and room for merges.
 IMAGE_BYTES_A_STRING = 4 * 3 * 32
@@ -37,6 +43,7 @@ class Hours:
         self.cluster = Cluster(options, home, image_mib, cleanup)
         self.victim = self.cluster.machines[-1]
         self.report = Report(options.shrink)
+        self.cleanup, self.home = cleanup, home
 
     def measure(self) -> None:
         # A checkout builds itself on first use, which a node's memory would not allow.
@@ -51,44 +58,53 @@ class Hours:
         stored = statistics.median(shutil.disk_usage(m.folder).used for m in self.cluster.machines)
         index = statistics.median(machine.index_bytes() for machine in self.cluster.machines)
         self.report.begin(self.loads.strings, self.state.hours, stored, index)
+        workers = self.warm_workers() if self.options.workers else None
         for kind in self.options.kinds:
             for turn in range(self.options.hours):
                 self.play(kind, first=turn == 0)
+                if workers and kind not in NOT_ON_WORKERS:
+                    self.play(kind, first=False, workers=workers)
         self.cluster.stop()
         self.report.end()
 
-    def play(self, kind: str, first: bool) -> None:
-        if kind in ("uneven", "killed", "frozen", "slow") or (kind == "usual" and first):
+    def warm_workers(self) -> Workers:
+        workers = Workers(self.options, self.home, self.cleanup)
+        for _ in range(WARMING_HOURS):
+            self.hour("fast", workers=workers)
+        return workers
+
+    def play(self, kind: str, first: bool, workers: Workers | None = None) -> None:
+        timed_hour = functools.partial(self.hour, kind, workers=workers)
+        failing = self.options.failing_hour.replace("usual", "any")
+        if (kind in FAILURES and failing == "steady") or (kind in ("steady", "merging") and first):
+            self.replay_last_days()
+        elif kind in ("uneven", *FAILURES) or (kind == "usual" and first):
             self.cluster.evict()
             self.hour("fast")
             self.hour("fast")
         match kind:
             case "usual":
-                self.hour(kind)
+                timed_hour()
             case "evicted" | "uneven" | "new":
                 self.cluster.evict(every=8 if kind == "uneven" else 1)
-                self.hour(kind, returning="none" if kind == "new" else "any")
+                timed_hour(returning="none" if kind == "new" else "any")
             case "killed" | "frozen":
-                self.hour(kind, fault=signal.SIGKILL if kind == "killed" else signal.SIGSTOP)
+                timed_hour(failing, fault=signal.SIGKILL if kind == "killed" else signal.SIGSTOP)
             case "slow":
                 self.victim.slowdown = 10
-                self.hour(kind)
+                timed_hour(failing)
                 self.victim.slowdown = 1
             case "restarted":
                 self.restart()
-                self.hour(kind)
-            case "worst":
-                self.hour(kind, returning=kind)
+                timed_hour()
+            case "worst" | "busy":
+                timed_hour(returning="worst")
             case "steady" | "merging":
-                if first:
-                    self.replay_last_days()
-                self.hour(kind, returning="steady")
+                timed_hour(returning="steady")
             case "recent":
                 for _ in range(24 if first else 0):
                     self.hour("fast", returning=kind, writers=1)
-                self.hour(kind, returning=kind)
-            case "busy":
-                self.hour(kind, returning="worst")
+                timed_hour(returning=kind)
             case "pinned":
                 self.read_pinned()
 
@@ -135,6 +151,7 @@ class Hours:
         returning: str = "any",
         fault: signal.Signals | None = None,
         writers: int | None = None,
+        workers: Workers | None = None,
     ) -> None:
         number, traffic = self.state.hours + 1, ("--returning", returning)
         strings = json.loads(self.loads.generate(number, "--count", *traffic))
@@ -155,7 +172,7 @@ class Hours:
             if kind in OTHER_WORK:
                 beside.enter_context(OTHER_WORK[kind](self.cluster, self.loads))
             before = self.cluster.usage()
-            outcome = self.loads.load(writers or self.options.writers, meanwhile)
+            outcome = self.loads.load(writers or self.options.writers, meanwhile, workers)
             used = self.cluster.usage(before)
         self.cluster.cap_disks(False)
         tally(self.loads.residue(number, *traffic))
@@ -163,7 +180,8 @@ class Hours:
         self.state.save()
         if due or (fault and not outcome.strikes):
             raise CantRun("The node had done its part before it could be stopped.")
-        self.report.add(kind, outcome, used, strings["new" if kind == "new" else "returning"])
+        searched = strings["new" if kind == "new" else "returning"]
+        self.report.add(f"{kind}*" if workers else kind, outcome, used, searched)
         if fault:
             self.victim.send(signal.SIGCONT)
             self.cluster.settle()

@@ -9,8 +9,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from .options import FILES, ROOT, Options
+from .options import FILES, ROOT, WRITER_MEMORY, Options
 from .processes import CantRun, Failed, Process, run, two_cores
+from .workers import Workers
 
 MACHINES = 250
 FIRST_STRINGS, STRINGS_A_DAY = 3_000_000_000, 600_000_000
@@ -71,11 +72,15 @@ class Loads:
         limits = ("--memory", "1500m", "--timeout", self.options.timeout)
         run(self.options.permacode, "load", into, *files, *limits, *more)
 
-    def load(self, writers: int, meanwhile: Callable[[], None]) -> Outcome:
+    def load(self, writers: int, meanwhile: Callable[[], None], workers: Workers | None) -> Outcome:
         """Loads what was generated."""
+
+        def core_seconds() -> float:
+            return sum(os.times()[2:4]) + (workers.core_seconds() if workers else 0)
+
         o, name = self.options, f"load-{time.time_ns()}"
         logs = [(self.work / f"{part}.json", self.work / f"{part}.err") for part in range(writers)]
-        began, core_s = time.monotonic(), sum(os.times()[2:4])
+        began, core_s = time.monotonic(), core_seconds()
         parts: list[Process] = []
         with contextlib.ExitStack() as running:
             for part in range(writers):
@@ -83,7 +88,8 @@ class Loads:
                     *(two_cores(part) if writers > 1 else []),
                     *(o.permacode, "load", "user_id", self.work / "in", "--id", name),
                     *("--part", f"{part}/{writers}", "--split", "--out", self.work / "codes"),
-                    *("--codes-only", "--memory", "256m", "--timeout", o.timeout, "--json"),
+                    *("--codes-only", "--timeout", o.timeout, "--json"),
+                    *(workers.choice_of(part) if workers else WRITER_MEMORY),
                 ]
                 parts.append(Process(words, *logs[part]))
                 running.callback(parts[-1].end)
@@ -96,4 +102,4 @@ class Loads:
                 meanwhile()
                 time.sleep(0.01)
         strikes = max(json.loads(out.read_text())["strikes"] for out, _ in logs)
-        return Outcome(time.monotonic() - began, strikes, sum(os.times()[2:4]) - core_s)
+        return Outcome(time.monotonic() - began, strikes, core_seconds() - core_s)

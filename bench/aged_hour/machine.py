@@ -158,13 +158,9 @@ class Machine:
 
     def usage(self) -> Usage:
         disk = list(map(int, Path(f"/sys/dev/block/{self.device}/stat").read_text().split()))
-        ticks = 0
-        if self.process and self.process.returncode is None:
-            stat = Path(f"/proc/{self.process.pid}/stat").read_text()
-            ticks = sum(map(int, stat.rsplit(")", 1)[1].split()[11:13]))
         # The cap counts requests before the kernel joins them.
         return Usage(
-            core_s=ticks / os.sysconf("SC_CLK_TCK"),
+            core_s=self.process.core_seconds() if self.process else 0,
             reads=disk[0] + disk[1],
             read_bytes=disk[2] * 512,
             writes=disk[4] + disk[5],

@@ -8,6 +8,8 @@ from pathlib import Path
 ROOT = Path(__file__).parents[2]
 FILES = 44
 VOTERS = 3
+WRITER_MEMORY = ("--memory", "256m")
+FAILURES = ("killed", "frozen", "slow")
 KINDS = {
     "usual": "hours in a row, after the page caches were emptied and two hours ran on fast disks",
     "evicted": "other work has taken every node's page cache",
@@ -33,8 +35,10 @@ class Options:
     nodes: int
     shrink: int
     writers: int
+    workers: bool
     hours: int
     kinds: list[str]
+    failing_hour: str
     days: int
     shards: int
     memory: int
@@ -70,8 +74,19 @@ def read_options() -> Options:
     option("--nodes", 8, "at least 4")
     option("--shrink", 16, "a node has this fraction of a real one's data, disk rates and memory")
     option("--writers", 8, f"the parts of each hour's load, at most {FILES}")
+    parser.add_argument(
+        "--workers",
+        action="store_true",
+        help="play each kind on warm workers too, marked *, except killed, frozen and pinned",
+    )
     option("--hours", 3, "of each kind; 0 only builds")
     option("--kinds", ",".join(KINDS), "in this order")
+    parser.add_argument(
+        "--failing-hour",
+        choices=("usual", "worst", "steady"),
+        default="usual",
+        help=f"the kind of hour in which a node is {', '.join(FAILURES)} (default: usual)",
+    )
     option("--days", 45, "the dictionary's age: 3 billion strings, and 600 million more each day")
     option("--shards", 16, "for each node")
     option("--memory", 3072, "a real node's --memory, in MiB")
@@ -88,6 +103,8 @@ def read_options() -> Options:
     positive = min(o.shrink, o.writers, o.shards, o.memory) > 0
     if o.nodes < 4 or o.writers > FILES or min(o.hours, o.days) < 0 or not positive:
         parser.error("A number is out of its range.")
+    if o.workers and o.writers > o.nodes:
+        parser.error("--workers needs at least as many nodes as writers.")
     if o.cache and o.cache < 64 * o.shrink:
         parser.error("With under 64 MiB of page cache, the kernel would kill a node that grows.")
     if not o.permacode.is_file():

@@ -15,7 +15,7 @@ PACKS_IN_A_MERGE, REPLICAS = 8, 3
 @contextlib.contextmanager
 def verifying(cluster: Cluster, loads: Loads) -> Iterator[None]:
     log, before = loads.work / "verify", cluster.usage()
-    verify = Process([cluster.options.permacode, "verify", "user_id"], log, log)
+    verify = Process([cluster.options.permacode, "verify", "user_id", "--local"], log, log)
     try:
         wait_for("verify to read", lambda: cluster.usage(before)[0].reads > 8, 60)
         yield

@@ -32,6 +32,12 @@ class Process(subprocess.Popen[bytes]):
         self.kill()
         self.wait()
 
+    def core_seconds(self) -> float:
+        if self.returncode is not None:
+            return 0
+        stat = Path(f"/proc/{self.pid}/stat").read_text()
+        return sum(map(int, stat.rsplit(")", 1)[1].split()[11:13])) / os.sysconf("SC_CLK_TCK")
+
 
 def run(*words: object, stdin: str = "") -> str:
     command = [str(word) for word in words]

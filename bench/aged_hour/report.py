@@ -33,7 +33,7 @@ class Report:
 
         self.outcomes.setdefault(kind, []).append(outcome)
         print(
-            f"{kind:9} {outcome.seconds:7.1f} {outcome.strikes:7}",
+            f"{kind:10} {outcome.seconds:6.1f} {outcome.strikes:7}",
             f"{sum(u.core_s for u in used):7.1f} {outcome.writers_core_s:7.1f}",
             spread(lambda u: u.reads * self.shrink, "8.0f"),
             spread(lambda u: u.writes * self.shrink, "6.0f"),

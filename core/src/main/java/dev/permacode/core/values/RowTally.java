@@ -3,6 +3,7 @@ package dev.permacode.core.values;
 import dev.permacode.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,8 +45,11 @@ public record RowTally(
   /** The first value with a spelling. One that is excused is recorded, but raises no suspicion. */
   public record Sighting(
       @Tag(1) Spelling spelling, @Tag(2) boolean excused, @Tag(3) Example example) {
-    private Sighting mergedWith(List<Spelling> censuses) {
-      return new Sighting(Census.merged(spelling, censuses), excused, example);
+    private Sighting mergedWith(List<Spelling> censuses, Map<Integer, Spelling> byVariety) {
+      return new Sighting(
+          byVariety.computeIfAbsent(spelling.size(), variety -> Census.merged(spelling, censuses)),
+          excused,
+          example);
     }
   }
 
@@ -61,11 +65,12 @@ public record RowTally(
             .toList();
     Set<List<Object>> seen = new HashSet<>();
     Set<Spelling> prefixes = new HashSet<>();
+    Map<Integer, Spelling> merged = new HashMap<>();
     List<Spelling> censuses =
         sightings.stream().map(Sighting::spelling).filter(Census::isOne).toList();
     sightings =
         sightings.stream()
-            .map(each -> Census.isOne(each.spelling) ? each.mergedWith(censuses) : each)
+            .map(each -> Census.isOne(each.spelling) ? each.mergedWith(censuses, merged) : each)
             .filter(each -> seen.add(List.of(each.spelling, each.excused)))
             .filter(
                 each ->

@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Linux's syncfs, which flushes thousands of small files in the time that a few dozen take singly.
  */
 @SuppressWarnings("restricted")
-final class FileSystemFlush implements Location.BulkFlush {
+final class FileSystemFlush {
   /** On others, such as FUSE mounts, it may do less than a flush of each file. */
   private static final Set<String> TRUSTED = Set.of("ext4", "xfs", "btrfs");
 
@@ -38,6 +39,7 @@ final class FileSystemFlush implements Location.BulkFlush {
 
   private final Path folder;
   private final MemorySegment opened;
+  private boolean closed;
 
   private FileSystemFlush(Path folder, MemorySegment opened) {
     this.folder = folder;
@@ -69,16 +71,19 @@ final class FileSystemFlush implements Location.BulkFlush {
     }
   }
 
-  @Override
-  public void flush() throws IOException {
-    if ((int) call(SYNC, call(DESCRIPTOR, opened)) != 0) {
+  synchronized void flush() throws IOException {
+    if (closed) {
+      throw new ClosedChannelException();
+    } else if ((int) call(SYNC, call(DESCRIPTOR, opened)) != 0) {
       throw new FileSystemException(folder.toString(), null, "its disk failed a write");
     }
   }
 
-  @Override
-  public void close() {
-    var _ = call(CLOSE, opened);
+  synchronized void close() {
+    if (!closed) {
+      closed = true;
+      var _ = call(CLOSE, opened);
+    }
   }
 
   private static Object call(MethodHandle function, Object argument) {

@@ -61,7 +61,8 @@ public record LocalFile(Path path, Path spelling) implements Location {
 
   @Override
   public Location resolve(String below) {
-    return new LocalFile(path.resolve(below), spelling.resolve(below));
+    Path inner = path.resolve(below);
+    return new LocalFile(inner, path.equals(spelling) ? inner : spelling.resolve(below));
   }
 
   @Override
@@ -71,30 +72,37 @@ public record LocalFile(Path path, Path spelling) implements Location {
 
   private static Path real(Path path) throws IOException {
     try {
-      return Files.exists(path) ? path.toRealPath() : inRealFolder(path);
+      return Files.exists(path) ? path.toRealPath() : inRealFolder(path, new RealFolders());
     } catch (NoSuchFileException justDeleted) {
-      return inRealFolder(path);
+      return inRealFolder(path, new RealFolders());
     }
   }
 
-  private static Path inRealFolder(Path path) throws IOException {
+  private static Path inRealFolder(Path path, RealFolders folders) throws IOException {
     Path absolute = path.toAbsolutePath();
     Path folder = absolute.getParent();
-    return folder == null ? absolute : real(folder).resolve(absolute.getFileName()).normalize();
+    return folder == null
+        ? absolute
+        : folders.of(folder).resolve(absolute.getFileName()).normalize();
   }
 
   @Override
   public List<Location> aliases() throws IOException {
+    return aliases(new RealFolders());
+  }
+
+  @Override
+  public List<Location> aliases(RealFolders folders) throws IOException {
     Set<Path> aliases = new LinkedHashSet<>();
     Path given = path.toAbsolutePath().normalize();
     // After a link, .. is not the folder that its spelling suggests.
     boolean leadsThere = given.equals(path.toAbsolutePath()) || real(given).equals(real(path));
-    Path entry = inRealFolder(leadsThere ? given : path);
+    Path entry = inRealFolder(leadsThere ? given : path, folders);
     if (leadsThere && !given.equals(entry)) {
       aliases.add(given);
     }
     while (aliases.add(entry) && Files.isSymbolicLink(entry)) {
-      entry = inRealFolder(entry.resolveSibling(Files.readSymbolicLink(entry)));
+      entry = inRealFolder(entry.resolveSibling(Files.readSymbolicLink(entry)), folders);
     }
     return aliases.stream().<Location>map(LocalFile::new).toList();
   }
@@ -285,8 +293,8 @@ public record LocalFile(Path path, Path spelling) implements Location {
   }
 
   @Override
-  public @Nullable BulkFlush openBulkFlush() {
-    return FileSystemFlush.of(path);
+  public @Nullable ManyDrafts openForManyDrafts(boolean durable) throws IOException {
+    return LocalDrafts.in(path, durable);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.permacode.store;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.SeekableByteChannel;
@@ -43,12 +44,16 @@ public interface Location {
     void writeTo(OutputStream out) throws IOException;
   }
 
-  /** Makes all that was written in a folder since it was opened outlast a power failure. */
-  interface BulkFlush extends AutoCloseable {
-    void flush() throws IOException;
+  /** Drafts in one folder, which are flushed together. Thread-safe. */
+  interface ManyDrafts extends Closeable {
+    /** May create it now, empty, as a folder takes only one new file at a time. */
+    void reserve(Location draft, Audience audience) throws IOException;
 
-    @Override
-    void close();
+    /** If it fails, the caller discards the draft. */
+    void write(Location draft, Audience audience, Contents contents) throws IOException;
+
+    /** Makes those that have been written outlast a power failure, if they are to be durable. */
+    void flush() throws IOException;
   }
 
   String name();
@@ -75,6 +80,11 @@ public interface Location {
    * real folder, and so on through each link until the real one.
    */
   List<Location> aliases() throws IOException;
+
+  /** The same, for one of many files that share their folders. */
+  default List<Location> aliases(RealFolders folders) throws IOException {
+    return aliases();
+  }
 
   /** What this stands for, if it is a pattern. A shell has expanded those of local paths. */
   default List<Location> matches() throws IOException {
@@ -176,8 +186,8 @@ public interface Location {
   /** Removes the file, if it is there. */
   void delete() throws IOException;
 
-  /** For this folder, if the store has a way that is quicker than many durable drafts. */
-  default @Nullable BulkFlush openBulkFlush() {
+  /** For this folder, if the store has a way that is quicker than one draft after another. */
+  default @Nullable ManyDrafts openForManyDrafts(boolean durable) throws IOException {
     return null;
   }
 

@@ -13,9 +13,11 @@ import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.Twins;
 import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,11 +83,15 @@ public final class Intake {
   /** Every stream must have ended. */
   public synchronized RowTally tally() {
     List<RowTally.Sighting> sightings = new ArrayList<>();
+    Set<List<Object>> seen = new HashSet<>();
     for (Source source : sources) {
       source.firsts.forEach(
-          (spelling, row) ->
-              sightings.add(
-                  new RowTally.Sighting(spelling, source.excuses(spelling), row.example())));
+          (spelling, row) -> {
+            boolean excused = source.excuses(spelling);
+            if (seen.add(List.of(spelling, excused))) {
+              sightings.add(new RowTally.Sighting(spelling, excused, row.example()));
+            }
+          });
     }
     return new RowTally(
         sources.stream().mapToLong(source -> source.rows).sum(),

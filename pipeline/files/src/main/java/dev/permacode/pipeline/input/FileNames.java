@@ -51,8 +51,15 @@ public final class FileNames {
     return Pattern.compile(String.join("|", patterns), Pattern.DOTALL);
   }
 
+  /**
+   * No pattern here matches such a name, and trying them all takes longer than opening the file.
+   */
+  private static boolean isOrdinary(String name) {
+    return !name.startsWith(".") && !name.startsWith("_") && Formats.knows(name);
+  }
+
   static boolean isLeftover(String name) {
-    return isLeftoverFolder(name) || LEFTOVER_FILE.matcher(name).matches();
+    return !isOrdinary(name) && (isLeftoverFolder(name) || LEFTOVER_FILE.matcher(name).matches());
   }
 
   /** A partition's name ends in a value, which may look like anything: {@code page=/~}. */
@@ -61,7 +68,8 @@ public final class FileNames {
   }
 
   static boolean isUnfinished(String name) {
-    return !OutputFolder.isBookkeeping(name)
+    return !isOrdinary(name)
+        && !OutputFolder.isBookkeeping(name)
         && (UNFINISHED.matcher(name).matches() || wrapsData(RSYNC, name) || wrapsData(AWS, name));
   }
 

@@ -8,6 +8,7 @@ import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
+import dev.permacode.store.RealFolders;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -75,6 +76,7 @@ final class Outputs {
   void read() throws IOException {
     Set<Location> files = new HashSet<>();
     Set<Location> spellings = new HashSet<>();
+    RealFolders shared = new RealFolders();
     for (Search search : searches) {
       search.folders.forEach((folder, prefix) -> waysTo(folder).add(new Way(search, prefix)));
       spellings.addAll(aliasesOf(search.path));
@@ -88,7 +90,8 @@ final class Outputs {
       }
       aliases.putAll(
           ManyFiles.ask(
-              search.files.stream().map(Search.Found::location).toList(), Location::aliases));
+              search.files.stream().map(Search.Found::location).toList(),
+              file -> file.aliases(shared)));
       for (Search.Found file : search.files) {
         files.addAll(aliasesOf(file.location()));
       }

@@ -87,7 +87,7 @@ final class Search {
       throw new NoSuchFileException(folder.toString());
     }
     Tables.refuse(folder, entries.keySet());
-    namesSeen.put(folder, Set.copyOf(entries.keySet()));
+    namesSeen.put(folder, entries.keySet());
     int foundBefore = files.size() + folders.size();
     for (var entry : entries.entrySet()) {
       String name = entry.getKey();

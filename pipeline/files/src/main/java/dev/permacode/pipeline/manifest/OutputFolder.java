@@ -140,7 +140,7 @@ public record OutputFolder(Location location) {
   }
 
   public Location draft(String name) {
-    return area(DRAFTS).resolve(name);
+    return location.resolve(RECORDS + "/" + DRAFTS + "/" + name);
   }
 
   public List<String> drafts() throws IOException {
@@ -153,7 +153,9 @@ public record OutputFolder(Location location) {
 
   public List<String> retiredAmong(Set<String> names) throws IOException {
     Set<String> all = area(RETIRED).names();
-    return names.stream().filter(name -> all.contains(retirementOf(name))).toList();
+    return names.stream()
+        .filter(name -> !all.isEmpty() && all.contains(retirementOf(name)))
+        .toList();
   }
 
   private static String retirementOf(String name) {
@@ -164,8 +166,8 @@ public record OutputFolder(Location location) {
     area(NOTES).flush();
   }
 
-  public Location.@Nullable BulkFlush openBulkFlushOfDrafts() {
-    return area(DRAFTS).openBulkFlush();
+  public Location.@Nullable ManyDrafts openForManyDrafts(boolean durable) throws IOException {
+    return area(DRAFTS).openForManyDrafts(durable);
   }
 
   public void flushDrafts() throws IOException {

@@ -29,15 +29,19 @@ public record Revision(String id, long number) {
   /** The name that {@link #nameFor} makes this one of. Any other stays as it is. */
   public static String nameBefore(String name) {
     String stem = Formats.stem(name);
-    return NUMBERED.matcher(stem).matches()
+    return isNumbered(stem)
         ? stem.substring(0, stem.lastIndexOf('.')) + name.substring(stem.length())
         : name;
+  }
+
+  private static boolean isNumbered(String stem) {
+    return stem.contains(".r") && NUMBERED.matcher(stem).matches();
   }
 
   /** No two revisions share a name, so a deletion that stalls can't hit a newer file. */
   public String nameFor(String name) {
     String stem = Formats.stem(name);
-    return number == 1 && !NUMBERED.matcher(stem).matches()
+    return number == 1 && !isNumbered(stem)
         ? name
         : stem + ".r" + number + name.substring(stem.length());
   }

@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param file what it is to become
  * @param place where it is until then
  * @param ofWholeInput whether all of its input counts for the fingerprint, or only the column
+ * @param among null unless it is flushed together with others
  */
 public record Draft(
-    Location file, Location place, Audience audience, boolean durable, boolean ofWholeInput) {
+    Location file,
+    Location place,
+    Audience audience,
+    boolean durable,
+    boolean ofWholeInput,
+    Location.@Nullable ManyDrafts among) {
 
   /** What a manifest needs of a finished draft. */
   public record Written(
@@ -36,11 +42,13 @@ public record Draft(
       LongSupplier inputFingerprint)
       throws IOException {
     Tally tally = new Tally();
-    file.draft(
-        place,
-        audience,
-        durable,
-        out -> tally.rows = contents.write(index, new Destination(tally.over(out), cores, marks)));
+    Location.Contents bytes =
+        out -> tally.rows = contents.write(index, new Destination(tally.over(out), cores, marks));
+    if (among == null) {
+      file.draft(place, audience, durable, bytes);
+    } else {
+      among.write(place, audience, bytes);
+    }
     return new Written(
         place.name(),
         tally.bytes,

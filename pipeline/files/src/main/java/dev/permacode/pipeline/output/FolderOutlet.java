@@ -18,6 +18,7 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
+import dev.permacode.store.RealFolders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -202,10 +203,11 @@ public final class FolderOutlet implements Outlet, Closeable {
     checkOutside(inputs);
     Set<@Nullable Location> sources = new HashSet<>();
     inputs.files().forEach(file -> sources.add(file.real()));
+    RealFolders folders = new RealFolders();
     Map<String, Location> realTargets =
         ManyFiles.ask(
             inputs.files().stream().map(InputFile::name).toList(),
-            name -> top.location().resolve(name).real());
+            name -> top.location().resolve(name).aliases(folders).getLast());
     Map<String, InputFile> byName = new HashMap<>();
     for (InputFile file : inputs.files()) {
       String source = file.source().name();

@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.output;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.pipeline.manifest.LogEntry;
@@ -10,6 +11,7 @@ import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes folders through their logs. An entry is created only if its number is free, by one who
@@ -31,6 +34,9 @@ final class LogWriter {
 
   /** A bulk flush may wait for other programs' writes too, so it is only for so many drafts. */
   private static final int MANY_DRAFTS = 500;
+
+  /** Such a folder holds three until its flush, and most must be left for the files. */
+  private static final int DESCRIPTORS_FOR_EACH_FOLDER = 32;
 
   /** A step for one item. */
   @FunctionalInterface
@@ -55,7 +61,7 @@ final class LogWriter {
   private final Set<Location> looseDrafts = ConcurrentHashMap.newKeySet();
 
   /** The folders whose drafts are about to be flushed together. */
-  private final Map<Location, Location.BulkFlush> bulkFlushes = new ConcurrentHashMap<>();
+  private final Map<OutputFolder, Location.ManyDrafts> together = new ConcurrentHashMap<>();
 
   LogWriter(Scheduler scheduler, boolean flushes) {
     this.scheduler = scheduler;
@@ -98,27 +104,44 @@ final class LogWriter {
     } while (!append(folder, attempt.after, attempt.entry, audience));
   }
 
-  /** Runs a step that writes so many drafts into each folder. They are on disk once it returns. */
-  void drafting(Map<OutputFolder, Integer> counts, Step<LogWriter> step) throws IOException {
-    try {
-      counts.forEach(
-          (folder, count) -> {
-            if (flushes && count >= MANY_DRAFTS) {
-              bulkFlushes.computeIfAbsent(folder.location(), _ -> folder.openBulkFlushOfDrafts());
-            }
-          });
-      step.run(this);
-      for (Location.BulkFlush folder : bulkFlushes.values()) {
-        folder.flush();
+  /** Before so many drafts are written in each folder. {@link #flushDrafts} must follow them. */
+  void expectDrafts(Map<OutputFolder, Integer> counts) throws IOException {
+    closeFolders();
+    for (var count : counts.entrySet()) {
+      boolean pays = count.getValue() >= MANY_DRAFTS && mayOpenAnotherFolder();
+      Location.ManyDrafts many = pays ? count.getKey().openForManyDrafts(flushes) : null;
+      if (many != null) {
+        together.put(count.getKey(), many);
       }
-    } finally {
-      bulkFlushes.values().forEach(Location.BulkFlush::close);
-      bulkFlushes.clear();
     }
   }
 
-  boolean flushesEachDraftIn(OutputFolder folder) {
-    return flushes && !bulkFlushes.containsKey(folder.location());
+  private boolean mayOpenAnotherFolder() {
+    return together.isEmpty()
+        || (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            && together.size() < unix.getMaxFileDescriptorCount() / DESCRIPTORS_FOR_EACH_FOLDER);
+  }
+
+  Location.@Nullable ManyDrafts manyDraftsIn(OutputFolder folder) {
+    return together.get(folder);
+  }
+
+  boolean flushes() {
+    return flushes;
+  }
+
+  void flushDrafts() throws IOException {
+    for (Location.ManyDrafts folder : together.values()) {
+      folder.flush();
+    }
+    closeFolders();
+  }
+
+  private void closeFolders() throws IOException {
+    for (Location.ManyDrafts folder : together.values()) {
+      folder.close();
+    }
+    together.clear();
   }
 
   /** Whichever process writes it, this one discards it unless an entry comes to name it. */
@@ -187,6 +210,7 @@ final class LogWriter {
   }
 
   void discardLooseDrafts() throws IOException {
+    closeFolders();
     forEach(looseDrafts, Location::discard);
     looseDrafts.clear();
   }

@@ -158,7 +158,7 @@ sealed interface WorkerRequest<R extends WorkerReply> {
         throw PermacodeException.invalid("That is no draft's name or mode.");
       }
       Location place = new OutputFolder(Objects.requireNonNull(target.parent())).draft(name);
-      return new Draft(target, place, audience, durable, ofWholeInput);
+      return new Draft(target, place, audience, durable, ofWholeInput, null);
     }
   }
 }

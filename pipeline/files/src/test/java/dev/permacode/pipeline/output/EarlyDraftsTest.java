@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
@@ -11,11 +12,14 @@ import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +30,8 @@ final class EarlyDraftsTest {
   @TempDir Path folder;
 
   private final CountDownLatch neverBeforeTheCommit = new CountDownLatch(1);
+
+  private int draftsToAwait = 2;
 
   private static LoadLine lineOf(int files) {
     return LoadLine.of(
@@ -52,7 +58,7 @@ final class EarlyDraftsTest {
     try (FolderOutlet outlet = FolderOutlet.begin(out, line.request(0), List.of(), scheduler);
         Output output = outlet.open(line.plan(0), new SpareCores(scheduler, 0))) {
       output.begin(contentsOf(line));
-      while (new OutputFolder(out).drafts().size() < 2) {
+      while (new OutputFolder(out).drafts().size() < draftsToAwait) {
         Thread.sleep(1);
       }
       assertThat(neverBeforeTheCommit.getCount()).isOne();
@@ -61,7 +67,7 @@ final class EarlyDraftsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "300, false", "300, true"})
+  @CsvSource({"2, false", "2, true", "500, false", "500, true"})
   void allAreWrittenEvenIfARunWithFewerFilesHasDiscardedThem(int files, boolean hasRival)
       throws Exception {
     LoadLine line = lineOf(files);
@@ -80,8 +86,35 @@ final class EarlyDraftsTest {
     assertThat(lake().records("drafts")).isEmpty();
   }
 
+  @Test
+  void noneIsWrittenThroughALinkThatTookItsPlace() throws Exception {
+    LoadLine line = lineOf(500);
+    Path other = Files.createFile(folder.resolve("other"));
+    Files.createDirectory(
+        folder.resolve("out"),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    draftsToAwait = 500;
+    afterBeginning(
+        line,
+        output -> {
+          String last =
+              lake().records("drafts").stream()
+                  .map(Location::name)
+                  .filter(name -> name.endsWith("_499"))
+                  .findAny()
+                  .orElseThrow();
+          Path draft = folder.resolve("out/_permacode/drafts").resolve(last);
+          Files.delete(draft);
+          Files.createSymbolicLink(draft, other);
+          assertThatThrownBy(
+                  () -> output.write(output.commit(() -> LoadLine.MARK), contentsOf(line)))
+              .hasMessageContaining("can't be written");
+        });
+    assertThat(other).isEmptyFile();
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {2, 300})
+  @ValueSource(ints = {2, 500})
   void aRunThatNeverCommitsLeavesNone(int files) throws Exception {
     afterBeginning(lineOf(files), _ -> {});
     assertThat(neverBeforeTheCommit.getCount()).isOne();

@@ -21,15 +21,10 @@ interface Codec {
     return true;
   }
 
-  /** Like {@link #compress(OutputStream)}, in the way that suits this chunk. */
-  default OutputStream compressorFor(Sink chunk, OutputStream stored) throws IOException {
-    return compress(stored);
-  }
-
   /** Trades a chunk for a whole part. */
   default Sink compress(Sink chunk) throws IOException {
     Sink part = Sink.borrow();
-    try (OutputStream out = compressorFor(chunk, part.asStream())) {
+    try (OutputStream out = compress(part.asStream())) {
       chunk.handOver(out);
     }
     return part;

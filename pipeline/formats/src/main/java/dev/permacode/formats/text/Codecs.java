@@ -8,7 +8,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4FrameOutputStream;
@@ -49,7 +48,6 @@ final class Codecs {
 
   record Gzip(boolean mayBePadded) implements Codec {
     private static final int DEFLATE_BYTES = 1 << 14;
-    private static final int SAMPLE_BYTES = 256;
 
     @Override
     public InputStream decompress(InputStream stored, Source source) {
@@ -58,24 +56,21 @@ final class Codecs {
 
     @Override
     public OutputStream compress(OutputStream stored) throws IOException {
-      return deflate(stored, Deflater.DEFAULT_STRATEGY);
-    }
-
-    /** In lines of codes, the search for repeats takes most of the time and saves little. */
-    @Override
-    public OutputStream compressorFor(Sink chunk, OutputStream stored) throws IOException {
-      boolean isCodes =
-          IntStream.range(Math.max(0, chunk.size() - SAMPLE_BYTES), chunk.size())
-              .allMatch(at -> "0123456789\r\n".indexOf(chunk.bytes()[at]) >= 0);
-      return deflate(stored, isCodes ? Deflater.HUFFMAN_ONLY : Deflater.DEFAULT_STRATEGY);
-    }
-
-    private static OutputStream deflate(OutputStream stored, int strategy) throws IOException {
       GzipParameters parameters = new GzipParameters();
-      parameters.setDeflateStrategy(strategy);
       parameters.setCompressionLevel(Deflater.BEST_SPEED);
       parameters.setBufferSize(DEFLATE_BYTES);
       return new GzipCompressorOutputStream(stored, parameters);
+    }
+
+    @Override
+    public Sink compress(Sink chunk) throws IOException {
+      if (!DigitMember.suits(chunk)) {
+        return Codec.super.compress(chunk);
+      }
+      Sink part = Sink.borrow();
+      DigitMember.write(chunk, part);
+      chunk.giveBack();
+      return part;
     }
   }
 

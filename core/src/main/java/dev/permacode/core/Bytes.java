@@ -55,6 +55,16 @@ public final class Bytes {
     setLong(to, at + last, getLong(from, start + last));
   }
 
+  /** Like {@link #copy}, for arrays with 16 bytes to spare after the range, which it may spoil. */
+  public static void copyLoosely(byte[] from, int start, byte[] to, int at, int length) {
+    if (length > 2 * Long.BYTES) {
+      System.arraycopy(from, start, to, at, length);
+    } else {
+      setLong(to, at, getLong(from, start));
+      setLong(to, at + Long.BYTES, getLong(from, start + Long.BYTES));
+    }
+  }
+
   /** Like {@code Arrays.equals}, but with no call for a few words. */
   public static boolean equal(byte[] one, int start, byte[] other, int at, int length) {
     if (length < Integer.BYTES || length > FEW_BYTES) {

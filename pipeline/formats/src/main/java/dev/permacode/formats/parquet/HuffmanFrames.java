@@ -153,13 +153,25 @@ final class HuffmanFrames {
     int count = 0;
     int end = start;
     int at = to;
-    for (; at >= from + Integer.BYTES; at -= Integer.BYTES) {
-      int four = Bytes.getInt(text, at - Integer.BYTES);
-      seen |= four;
-      int first = table[four >>> Short.SIZE & (table.length - 1)];
-      int second = table[four & (table.length - 1)];
-      bits |= (first >>> Byte.SIZE | (long) (second >>> Byte.SIZE) << first) << count;
-      count += (first + second) & 0xFF;
+    for (; at >= from + Long.BYTES; at -= Long.BYTES) {
+      long eight = Bytes.getLong(text, at - Long.BYTES);
+      seen |= eight;
+      int a = table[(int) (eight >>> 48) & (table.length - 1)];
+      int b = table[(int) (eight >>> 32) & (table.length - 1)];
+      int c = table[(int) (eight >>> 16) & (table.length - 1)];
+      int d = table[(int) eight & (table.length - 1)];
+      bits |= (a >>> Byte.SIZE | (long) (b >>> Byte.SIZE) << a) << count;
+      count += (a + b) & 0xFF;
+      int more = (c + d) & 0xFF;
+      // The code's commonest bytes are short, so eight mostly fit one word.
+      if (count + more >= Long.SIZE) {
+        Bytes.setLong(frame, end, bits);
+        end += count >>> 3;
+        bits >>>= count & ~7;
+        count &= 7;
+      }
+      bits |= (c >>> Byte.SIZE | (long) (d >>> Byte.SIZE) << c) << count;
+      count += more;
       Bytes.setLong(frame, end, bits);
       end += count >>> 3;
       bits >>>= count & ~7;
@@ -170,6 +182,10 @@ final class HuffmanFrames {
       int single = singles[text[at] & (SYMBOLS - 1)];
       bits |= (long) (single >>> Byte.SIZE) << count;
       count += single & 0xFF;
+      Bytes.setLong(frame, end, bits);
+      end += count >>> 3;
+      bits >>>= count & ~7;
+      count &= 7;
     }
     bytesSeen |= seen;
     Bytes.setLong(frame, end, bits | 1L << count);

@@ -88,7 +88,7 @@ final class ValueEncoder implements PageEncoder {
     for (; row < stop && at < FULL_BYTES; row++) {
       int length = offsets[row + 1] - offsets[row];
       Bytes.setInt(page, at, length);
-      Bytes.copy(bytes, offsets[row], page, at + Integer.BYTES, length);
+      Bytes.copyLoosely(bytes, offsets[row], page, at + Integer.BYTES, length);
       at += Integer.BYTES + length;
     }
     text = text && Utf8.areValid(batch, first, row);

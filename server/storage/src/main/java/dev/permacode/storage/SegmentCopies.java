@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Segments that another node built, and that arrive an extent at a time. Not thread-safe. */
 public final class SegmentCopies {
@@ -34,6 +35,14 @@ public final class SegmentCopies {
   /** The number of the next extent of each of those. */
   public int[] wantedExtents() {
     return copied.values().stream().mapToInt(List::size).toArray();
+  }
+
+  /** Stops wanting those of the chosen shards that it has not begun, and returns them. */
+  public List<Integer> giveUp(Predicate<Integer> chosen) {
+    List<Integer> given =
+        copied.keySet().stream().filter(it -> !headers.containsKey(it) && chosen.test(it)).toList();
+    given.forEach(copied::remove);
+    return given;
   }
 
   /** Returns the segment that the extent completes, if any. */

@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.StoredSlab;
+import java.lang.ref.SoftReference;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,6 +25,9 @@ public final class StagedSegment {
   private final DictionarySpec spec;
   private final SlabHeader header;
   private final @Nullable Slab slab;
+
+  /** The slab forgets its own once it is indexed, which may be before the last copy is made. */
+  private final SoftReference<byte[]> draft;
 
   /** Guards the drops. It is held while files are read, so it is no monitor. */
   private final Permits dropping;
@@ -51,6 +55,7 @@ public final class StagedSegment {
     this.spec = spec;
     this.header = header;
     this.slab = slab;
+    this.draft = new SoftReference<>(slab == null ? null : slab.draft().orElse(null));
     this.count = header.count();
     this.digest = origin().digest();
     this.checkedSize = origin().checkedSize();
@@ -96,7 +101,7 @@ public final class StagedSegment {
 
   /** The draft of its index, if this node has one. */
   public Optional<byte[]> draft() {
-    return slab().flatMap(Slab::draft);
+    return Optional.ofNullable(draft.get());
   }
 
   /** What {@link SegmentCopies} needs with each extent. */

@@ -73,6 +73,10 @@ final class Scene {
       return result.resultNow();
     }
 
+    void kill() {
+      process.kill();
+    }
+
     Dictionary open() {
       return call(it -> it.dictionary(Cluster.DICTIONARY));
     }

@@ -4,6 +4,7 @@ import dev.permacode.core.Digests;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -44,6 +45,15 @@ public record Routing(Layout layout, Strikes strikes) {
       best = strikes.of(holder) < strikes.of(best) ? holder : best;
     }
     return best;
+  }
+
+  /** Whether a majority of the shard's holders come before this one, by their strikes. */
+  public boolean isSpare(int node, int shard) {
+    return Arrays.stream(layout.holdersOf(shard))
+        .boxed()
+        .sorted(Comparator.comparingInt(strikes::of))
+        .limit(layout.spec().majority())
+        .noneMatch(holder -> holder == node);
   }
 
   /** Whether work should go to the node only for want of another. */

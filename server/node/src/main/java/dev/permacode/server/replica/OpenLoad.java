@@ -113,6 +113,11 @@ final class OpenLoad implements AutoCloseable {
     return current != null && !current.isDone();
   }
 
+  /** The leader has gone on to the rebase. */
+  void noteMajority() {
+    Optional.ofNullable(pass).ifPresent(current -> current.spare.noteMajority());
+  }
+
   private void awaitStaging(Deadline deadline) {
     news.await(() -> !isStaging(), deadline.left());
   }
@@ -135,7 +140,9 @@ final class OpenLoad implements AutoCloseable {
     if (current.isFor(id, routing) && request.delivered()) {
       current.noteDelivered();
     }
-    news.await(current::isDone, hold.left());
+    if (news.await(current::hasNews, hold.left())) {
+      current.noteReporting();
+    }
     int[] durable = Arrays.stream(held).filter(shard -> durable(id, shard).isPresent()).toArray();
     boolean complete = durable.length == held.length;
     if (current.isFor(id, routing)) {
@@ -157,6 +164,10 @@ final class OpenLoad implements AutoCloseable {
     if (current == null || current.isDone()) {
       StagingId id = StagingId.of(request.attempt(), request.runs());
       int[] lacking = Arrays.stream(held).filter(shard -> durable(id, shard).isEmpty()).toArray();
+      if (current != null && lacking.length == 0 && current.isFor(id, routing)) {
+        // Other holders may still be copying from it.
+        return current;
+      }
       current = new StagingPass(shards, this, request, routing, lacking);
       pass = current;
       shards.machine.scheduler().execute(current::run);

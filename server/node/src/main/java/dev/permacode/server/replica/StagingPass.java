@@ -25,11 +25,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One try at staging the shards that this node still lacks, under one routing. It builds those that
- * it serves as their pieces come in, copies the rest from their servers, and syncs one file.
+ * it serves as their pieces come in, copies the rest from their servers, and syncs one file. Any
+ * {@link SpareCopies} follow in a second.
  */
 final class StagingPass {
   private static final System.Logger LOG = System.getLogger(StagingPass.class.getName());
@@ -37,6 +41,8 @@ final class StagingPass {
 
   /** So few strings take less time to stage than another thread takes to wake. */
   static final int FEW_STRINGS = 100;
+
+  final SpareCopies spare;
 
   private final Shards shards;
   private final Machine machine;
@@ -53,6 +59,7 @@ final class StagingPass {
   private final CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
   private volatile boolean delivered;
   private volatile boolean done;
+  private volatile boolean hasUnreportedFile;
   private volatile boolean diskFull;
   private volatile String trouble = "";
 
@@ -64,6 +71,7 @@ final class StagingPass {
     this.id = StagingId.of(request.attempt(), request.runs());
     this.request = request;
     this.routingDigest = routing.digest();
+    this.spare = new SpareCopies(machine, routing);
     for (int shard : lacking) {
       int server = routing.serverOf(shard);
       if (server == machine.membership().id()) {
@@ -100,6 +108,16 @@ final class StagingPass {
     return done;
   }
 
+  /** Whether the leader should hear from this node now. */
+  boolean hasNews() {
+    return done || hasUnreportedFile;
+  }
+
+  /** Comes before a look at what is durable. */
+  void noteReporting() {
+    hasUnreportedFile = false;
+  }
+
   /** A segment that may not be durable here yet, but can be copied. */
   Optional<StagedSegment> written(StagingId staging, int shard) {
     return id.equals(staging) ? Optional.ofNullable(written.get(shard)) : Optional.empty();
@@ -121,21 +139,44 @@ final class StagingPass {
   }
 
   void run() {
-    try (StagingFile file = shards.holdings.newStagingFile(id)) {
-      List<CompletableFuture<Boolean>> tasks = new ArrayList<>();
-      toCopy.forEach((server, wanted) -> startCopies(file, server, wanted, tasks));
-      startBuilds(file, tasks);
-      tasks.forEach(machine.scheduler()::join);
-      boolean hasWritten = file.seal();
-      shards.rebaseEarly(List.copyOf(written.values()));
-      file.publish(written.values());
+    try {
+      boolean hasWritten = writeFile(_ -> true, this::startAll);
+      if (hasWritten && !spare.isEmpty()) {
+        hasUnreportedFile = true;
+        load.news.raise();
+        spare.awaitTurn(cancelled);
+        writeFile(spare::has, this::startSpare);
+      }
       if (hasWritten && failed.isEmpty() && !cancelled.isDone()) {
         machine.lastLoad().noteStaged(id.attempt());
       }
+    } finally {
+      done = true;
+      load.news.raise();
+    }
+  }
+
+  /** Makes the chosen shards' segments durable. Returns whether that took a file. */
+  private boolean writeFile(
+      Predicate<Integer> chosen, BiConsumer<StagingFile, List<CompletableFuture<Boolean>>> start) {
+    boolean hasWritten = false;
+    try (StagingFile file = shards.holdings.newStagingFile(id)) {
+      List<CompletableFuture<Boolean>> tasks = new ArrayList<>();
+      start.accept(file, tasks);
+      tasks.forEach(machine.scheduler()::join);
+      boolean isSealed = file.seal();
+      List<StagedSegment> segments =
+          written.values().stream().filter(segment -> chosen.test(segment.shard())).toList();
+      shards.rebaseEarly(segments);
+      file.publish(segments);
+      hasWritten = isSealed;
     } catch (RuntimeException | VirtualMachineError e) {
-      written.clear();
-      toCopy.values().forEach(failed::addAll);
-      fail(toServe, e);
+      List<Integer> lost =
+          Stream.concat(toServe.stream(), toCopy.values().stream().flatMap(List::stream))
+              .filter(chosen)
+              .toList();
+      lost.forEach(written::remove);
+      fail(lost, e);
     }
     shards.outOfRoom = diskFull;
     try {
@@ -145,10 +186,20 @@ final class StagingPass {
       }
     } catch (PermacodeException repairWillTryAgain) {
       LOG.log(Level.DEBUG, repairWillTryAgain.getMessage());
-    } finally {
-      done = true;
-      load.news.raise();
     }
+    return hasWritten;
+  }
+
+  private void startAll(StagingFile file, List<CompletableFuture<Boolean>> tasks) {
+    Consumer<SegmentCopies> putOff = copies -> spare.takeFrom(copies, file);
+    toCopy.forEach((server, wanted) -> startCopies(file, server, wanted, putOff, tasks));
+    startBuilds(file, tasks);
+  }
+
+  private void startSpare(StagingFile file, List<CompletableFuture<Boolean>> tasks) {
+    toCopy.forEach(
+        (server, all) ->
+            startCopies(file, server, all.stream().filter(spare::has).toList(), _ -> {}, tasks));
   }
 
   private void startBuilds(StagingFile file, List<CompletableFuture<Boolean>> tasks) {
@@ -219,18 +270,22 @@ final class StagingPass {
   }
 
   private void startCopies(
-      StagingFile file, int server, List<Integer> wanted, List<CompletableFuture<Boolean>> tasks) {
+      StagingFile file,
+      int server,
+      List<Integer> wanted,
+      Consumer<SegmentCopies> putOff,
+      List<CompletableFuture<Boolean>> tasks) {
     int lanes = Math.min(wanted.size(), Math.ceilDiv(machine.workers(), 8));
     for (int lane = 0; lane < lanes; lane++) {
       List<Integer> own = new ArrayList<>();
       for (int i = lane; i < wanted.size(); i += lanes) {
         own.add(wanted.get(i));
       }
-      tasks.add(machine.scheduler().fork(() -> copy(server, file.newCopies(own))));
+      tasks.add(machine.scheduler().fork(() -> copy(server, file.newCopies(own), putOff)));
     }
   }
 
-  private boolean copy(int server, SegmentCopies copies) {
+  private boolean copy(int server, SegmentCopies copies, Consumer<SegmentCopies> putOff) {
     Consumer<Reply.Extent> store =
         extent -> copies.add(extent).ifPresent(segment -> written.put(segment.shard(), segment));
     machine.copying().openLane();
@@ -242,6 +297,7 @@ final class StagingPass {
         if (brought == Catch.NOTHING && nothingMoreComing) {
           return true;
         }
+        putOff.accept(copies);
       }
     } catch (RuntimeException e) {
       fail(copies.wantedShards(), e);

@@ -25,6 +25,7 @@ import java.util.Set;
 final class CaseSpotter implements Observer {
   private static final class Attempt {
     final Set<SimProcess> coordinators = new HashSet<>();
+    final Set<SimProcess> partlyStaged = new HashSet<>();
     final Set<Long> rebasedOn = new HashSet<>();
     long lowestBase = Long.MAX_VALUE;
     boolean staged;
@@ -75,6 +76,12 @@ final class CaseSpotter implements Observer {
           coverage.reachIf(
               batch.reports().stream().map(r -> r.writer().part()).distinct().count() > 1,
               Case.REPORTS_MERGED_BY_A_RELAY);
+      case NodeRequest.Copy copy -> {
+        Attempt attempt = attempt(copy.staging().attempt());
+        coverage.reachIf(
+            attempt.committed && attempt.partlyStaged.contains(from),
+            Case.SPARE_COPY_BEGUN_AFTER_THE_COMMIT);
+      }
       case NodeRequest.Salvage _ -> repairers.add(from.name());
       case NodeRequest.Encode _ -> {
         coverage.reachIf(from.name().startsWith("writer"), Case.R5_WRITER_ENCODES_BY_STRING);
@@ -116,6 +123,11 @@ final class CaseSpotter implements Observer {
       case Reply.Health _ -> behind.add(from.name());
       case Reply.Staged staged when request instanceof NodeRequest.Stage stage -> {
         attempt(stage.attempt()).staged |= staged.durable().length > 0;
+        if (!staged.complete()
+            && staged.durable().length > 0
+            && stage.strikes().nodes().length == 0) {
+          attempt(stage.attempt()).partlyStaged.add(from);
+        }
         coverage.reachIf(staged.trouble().contains("lost some"), Case.R5_PIECE_LOST);
         coverage.reachIf(staged.trouble().contains("is full"), Case.DISK_FULL);
       }

@@ -58,3 +58,40 @@ On a new machine, keeping copies out of the cache would put off touching 10 of t
 1.5 times DuckDB's speed would be 6 s, and 270 core-seconds alone take 8.5. The benchmark now rests for 30 s before each side's first load, and then times `dd` on as many bytes. That comparison has not been run at full size; by itself, `dd` took 9.7 and 11.0 s for 14.5 GB.
 
 The worker held 10 GB after these loads, and 17 after one with codes. It [gives that back](workers.md#giving-memory-back) once it has been idle for 210 s.
+
+## Three changes in turns
+
+`trial/run.sh` at 858a2428 timed three changes, each by itself, on a new machine of 32 EPYC hyperthreads. 63ea5584 removed them all. To tell the two causes above apart, a C program first touched 100 GB of memory.
+Each load had a new cluster, and a standard hour followed it after 2 s. The rows are in the order run. Every code was checked in the rows marked ✓, and only the count of new strings in the rest.
+
+| | Load, s | GB that the disk took quickly | Core-seconds: nodes, writer | Their GB | The hour, s |
+|---|---|---|---|---|---|
+| Unchanged | 20.8 | 9, and a second burst | 160, 99 | 32, 10 | 2.85 |
+| **`dd`, 14.5 GB** | **15.0** | | | | |
+| Copies around the cache ✓ | 14.5 | all | 154, 101 | 23, 10 | 3.91 |
+| One wave, 8,192 partitions ✓ | 12.9 | all | 151, 140 | 32, 24 | 4.04 |
+| 8 builders a node, not 32 | 23.3 | 9 | 148, 97 | 32, 10 | 8.27 |
+| Unchanged | 23.4 | 8 | 146, 103 | 33, 10 | 4.80 |
+| Copies around the cache | 22.1 | 9 | 138, 100 | 23, 10 | 2.54 |
+| One wave | 22.1 | 9 | 133, 133 | 32, 24 | 2.44 |
+| 8 builders | 21.3 | 9 | 135, 90 | 32, 10 | 5.75 |
+| Unchanged | 22.5 | 9 | 139, 90 | 33, 10 | 3.00 |
+| 8 builders | 22.2 | 9 | 143, 93 | 32, 10 | 2.59 |
+| **`dd`, 14.5 GB** | **17.1** | | | | |
+
+Time ran out before the third runs of the first two changes, and before all three together.
+
+**The disk sets the time, whatever the code.** In all eight slow runs the disk took about 9 GB quickly, and then 0.45 to 0.5 GB/s for about 12 s (6 in the first), with under two cores busy.
+The load is 1.2 to 1.6 times `dd`, which wrote zeros in three files at once. The difference is about the 6 s before its first segment, which needs the whole input read. The bytes can't shrink: they are 16 for each copy of a random UUID.
+
+**Fresh memory is a second cause, and adds to it.** Touching a GB for the first time cost 4.2 core-seconds, and later 0.3. So a load's 42 GB cost about 160 core-seconds more on a new machine [E], which matches the 138 against 29 in the kernel above.
+With memory touched, even the machine's first load spent only 31 there, and took 20.8 s, where other machines' first had taken 27 to 43.
+
+| Change | Why it was removed |
+|---|---|
+| Copies around the cache, dd57cef2 | It saves 9 GB during the load, and no time that shows. The nodes read the copies back afterwards: one of its two hours took them 55 core-seconds, against 27 to 42. On a new machine it should save 35 core-seconds [E], which was not timed |
+| One wave, efbb0dee | Reading falls from 4.8 s to 2.8, but joining rises from 1.7 to 6, and the writer takes 35 core-seconds and 14 GB more. The disk starts about 2 s sooner, but the cores then feed it only 1.5 GB/s |
+| 8 builders, efbb0dee | The first segments come no sooner that shows, and the time is the same |
+
+The 14.5 and 12.9 s look like gains, and can't be taken for them. Both came just after `dd`'s files were deleted, and the disk never left its burst. The unchanged code took 14.4 to 15.1 s when it met no more than the end of one.
+One wave may gain 2 s on a disk that stays quick; one run can't say.

@@ -137,7 +137,7 @@ public record Cluster(
    * Shares this process's cores out among workers for {@code --on-workers}. They end with the
    * nodes.
    */
-  public void startWorkers(Path root, int coresEach, String memory) throws IOException {
+  public void startWorkers(String rootOption, int coresEach, String memory) throws IOException {
     List<String> cores = Proc.allowedCores();
     int count = Math.max(1, cores.size() / coresEach);
     for (int i = 0; i < count; i++) {
@@ -153,7 +153,7 @@ public record Cluster(
                   "worker",
                   "--of=" + folder,
                   "--cluster=" + address(),
-                  "--root=" + root,
+                  rootOption,
                   "--memory=" + memory));
       credential()
           .ifPresent(file -> command.add("--credential=" + file.resolveSibling("node.pem")));

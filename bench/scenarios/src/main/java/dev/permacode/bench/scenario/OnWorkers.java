@@ -31,7 +31,7 @@ public final class OnWorkers extends Scenario {
 
   @Override
   String run(Lab lab, Report report) throws IOException {
-    lab.cluster().startWorkers(Files.createDirectories(lab.scratch("")), cores, memory);
+    lab.cluster().startWorkers("--root=" + Files.createDirectories(lab.scratch("")), cores, memory);
     List<Figures> even = new ArrayList<>();
     List<Figures> uneven = new ArrayList<>();
     for (int hour = 0; hour <= hours; hour++) {

@@ -76,7 +76,18 @@ The nodes could write a backup only if an admin's credential could make them wri
 Backups by the nodes were weighed again later, and again not built. The stream would be thin, but a node would need `--backup-root`, the S3 libraries and the store's keys, and a second way to hand out shards and retry them.
 A worker beside each node gives the same parallel links, and keeps the process that holds the only copies away from users' folders.
 
-It has run only in tests on one machine, with a folder and with MinIO, and was not timed.
+`bin/bench backups --worker-cores 1 --node-memory 2g` timed both ways in turns, at `--scale 0.003` and `0.1`. Three nodes, three workers and the command shared three cores of a busy Xeon, and one disk.
+After each restore every string was encoded, and its code checked.
+
+| | Seconds, plain | On workers | Core-seconds outside the nodes, plain | On workers |
+|---|---|---|---|---|
+| Backup, 900,000 UUIDs, 14 MB | 0.97, 0.43, 0.25 | 1.57, 0.58, 0.47 | 0.9, 0.7, 0.4 | 3.5, 1.1, 0.7 |
+| Restore, with an hour more | 2.30, 1.60, 1.64 | 2.45, 2.05, 1.91 | 2.1, 1.9, 2.0 | 3.5, 3.0, 2.8 |
+| Backup, 30 million, 480 MB | 2.54, 2.05, 2.07 | 5.07, 4.09, 2.40 | 4.1, 3.5, 3.0 | 13.9, 7.9, 3.9 |
+| Restore, with an hour more | 9.3, 7.8, 6.2 | 9.4, 7.8, 8.6 | 4.0, 3.7, 3.5 | 9.0, 7.0, 7.9 |
+
+On one machine workers can only add work, and they add little once they are warm: the third backup takes 1.2 times as long. The first two take twice, probably since three new processes each compile the code, where the plain backup runs in a worker that has loaded the dictionary.
+A restore's blocks each cost one more call, and the nodes still take two thirds of the cores. Nothing was changed. The gain that they are for, more links than one machine's, has not been timed, nor has S3.
 
 ## Wrong guesses
 

@@ -106,8 +106,10 @@ class BenchTest {
   @Test
   void aRestoredDictionaryOutlivesTwoDisks() {
     JsonNode backups =
-        passes("backups --nodes 5 --node-memory 256m --scale 0.0005 --runs 1 --keep");
-    assertThat(backups.get("rows").propertyNames()).contains("restore 1", "restored hour 1");
+        passes(
+            "backups --nodes 5 --node-memory 256m --scale 0.0005 --runs 1 --worker-cores 99 --keep");
+    assertThat(backups.get("rows").propertyNames())
+        .contains("restore 1", "restore on workers 1", "restored hour 1");
 
     JsonNode idle = passes("idle --node-memory 256m --rest 0 --seconds 1 --keep");
     assertThat(idle.at("/rows/idle 3").propertyNames()).contains("node-4", "worker");

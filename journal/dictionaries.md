@@ -86,7 +86,7 @@ After each restore every string was encoded, and its code checked.
 | Backup, 30 million, 480 MB | 2.54, 2.05, 2.07 | 5.07, 4.09, 2.40 | 4.1, 3.5, 3.0 | 13.9, 7.9, 3.9 |
 | Restore, with an hour more | 9.3, 7.8, 6.2 | 9.4, 7.8, 8.6 | 4.0, 3.7, 3.5 | 9.0, 7.0, 7.9 |
 
-On one machine workers can only add work, and they add little once they are warm: the third backup takes 1.2 times as long. The first two take twice, probably since three new processes each compile the code, where the plain backup runs in a worker that has loaded the dictionary.
+On one machine workers can only add work, and they add little once they are warm: the third backup takes 1.2 times as long. The first two take twice, probably since three new processes each compile the code, where the plain backup runs in a worker that the load has warmed.
 A restore's blocks each cost one more call, and the nodes still take two thirds of the cores. Nothing was changed. The gain that they are for, more links than one machine's, has not been timed, nor has S3.
 
 ## Wrong guesses

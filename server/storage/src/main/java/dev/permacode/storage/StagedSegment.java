@@ -86,6 +86,10 @@ public final class StagedSegment {
     return header.count();
   }
 
+  public long bytes() {
+    return header.length();
+  }
+
   /** How many parts another node copies it in. An empty segment has none. */
   public int extents() {
     return header.extents();

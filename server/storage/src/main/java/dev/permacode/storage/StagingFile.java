@@ -33,11 +33,6 @@ public final class StagingFile implements AutoCloseable {
     return new SegmentCopies(pack, id, shards);
   }
 
-  /** How many bytes it has so far. */
-  public long size() {
-    return pack.size();
-  }
-
   /** Makes the segments durable. Returns whether that took a file. */
   public boolean seal() {
     sealed = pack.seal();

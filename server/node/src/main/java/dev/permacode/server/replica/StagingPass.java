@@ -71,7 +71,6 @@ final class StagingPass {
     this.id = StagingId.of(request.attempt(), request.runs());
     this.request = request;
     this.routingDigest = routing.digest();
-    this.spare = new SpareCopies(machine, routing);
     for (int shard : lacking) {
       int server = routing.serverOf(shard);
       if (server == machine.membership().id()) {
@@ -83,6 +82,7 @@ final class StagingPass {
       }
     }
     toBuild.set(toServe.size());
+    this.spare = new SpareCopies(machine, routing, toCopy.values());
   }
 
   boolean isFor(StagingId staging, Routing requested) {
@@ -191,7 +191,8 @@ final class StagingPass {
   }
 
   private void startAll(StagingFile file, List<CompletableFuture<Boolean>> tasks) {
-    Consumer<SegmentCopies> putOff = copies -> spare.takeFrom(copies, file);
+    Consumer<SegmentCopies> putOff =
+        copies -> written.values().stream().findFirst().ifPresent(it -> spare.takeFrom(copies, it));
     toCopy.forEach((server, wanted) -> startCopies(file, server, wanted, putOff, tasks));
     startBuilds(file, tasks);
   }

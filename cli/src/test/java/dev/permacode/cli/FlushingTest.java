@@ -71,6 +71,8 @@ final class FlushingTest extends Workbench {
     assertThat(callsOfALoad())
         .containsSubsequence(
             "fsync new/out/day/_permacode/drafts/",
+            // The manifest, which is made after every draft. An earlier flush may have missed some.
+            "fsync new/out/_permacode/drafts/",
             "syncfs new/out/_permacode/drafts",
             "link new/out/_permacode/log/_1",
             "rename new/out/7.txt")

@@ -42,6 +42,45 @@ Only 5,000 could wait there, with a limit of 20,000 descriptors. A third of the 
 
 `syncfs` also waits for other programs' writes. On a shared disk, writing 500 files took 0.15 s in one run, and 1.1 and 1.7 in two others, presumably for that reason.
 
+### Created during the read, and closed
+
+Now each draft is created empty during the read, closed, and opened again to be filled. So none holds a descriptor or a thread, and `syncfs` starts after every 250 that are filled. The last one follows the manifest.
+Only a folder that no other user can write to is used so, as another could swap an empty draft for a file of their own. The same commit looks each folder's real path up once, and spares ordinary names the patterns for leftovers.
+
+| 20,000 files, on three busy cores of an Intel Xeon | Six loads in turns, s | The last three: prepare; write |
+|---|---|---|
+| Before | 10.7, 4.13, 3.94, 3.42, 2.78, 2.92 | 0.60 to 0.63; 1.27 to 1.73 |
+| After | 6.50, 3.96, 2.44, 2.26, 2.05, 1.97 | 0.44 to 0.64; 0.77 to 0.86 |
+
+All loads were of the same rows, and every code was checked. The parts of the commit were not timed apart.
+
+| Tried by hand, with 3,000 files | What was left |
+|---|---|
+| A dry run; a refusal by `--max-new`; no blocks left; no inodes left | No draft and no file |
+| SIGKILL or SIGTERM, while creating, waiting, filling or renaming | Drafts after SIGKILL, and after SIGTERM only one that its entry names. A retry removed them, and gave the right values |
+| A power loss, as a copy of a mounted ext4 image: before the commit, while renaming, after the exit | No empty file under its own name. With `--no-sync`, all 3,000 drafts were empty, so the trial can tell |
+| A limit of 100 descriptors, with 40 folders of 500 files | It passed. Such a folder holds three, so only one for each 32 is used so; the others flush each draft |
+
+With early flushes, `FlushingTest` would have passed without the last one. It now wants one after the manifest, and fails if that is taken out.
+
+**The floor.** There, a C program took 0.16 to 0.27 s to create 20,000 files, 0.14 to 0.20 to flush them and 0.21 to 0.33 to rename them. More cores shorten none of these. Opening with `O_TRUNC`, so that ext4 starts each write at its close, only moved the flush's time into the filling.
+Our own serial work, by a profile, is about 0.45 s more: listing and checking names 0.16, planning 0.13, and the manifest and entry 0.17.
+
+## Later changes
+
+On those three cores. Each is of six commands in turns with the commit before, with every answer checked, or of the best of 25 passes in one thread.
+
+| Change | What | Before | After |
+|---|---|---|---|
+| Lines of codes get one fixed Huffman code (`DigitMember`), in place of zlib's. They are 2% larger | The worker's core-s for 4.2 million rows of `.csv.gz`: median (worst) | 2.4 (3.3) | 2.1 (3.0) |
+| A value of up to 16 bytes is copied as two words | ns to make a page of integers; of UUIDs; of mixed ids | 18.5; 40; 28 | 14.4; 39; 29 |
+| Huffman coding takes eight bytes a step | The same | 14.4; 39; 29 | 12.0; 30; 26 |
+| Those two | The worker's core-s to export 16 million integers | 1.38 (1.89) | 1.24 (1.81) |
+| | To decode 4.2 million | 0.74 (1.59) | 0.66 (1.42) |
+| An export asks for 65,536 codes at once, not 32,768 | Its seconds, when warm | 0.73 to 0.76 | 0.69 to 0.72: not kept, as it doubles a batch's memory for 5% |
+
+An inflater of our own was not tried: it would have to beat libdeflate by half again.
+
 ## What stops the rest
 
 The manual's figures are of 8fe1d35f, on 16 busy cores of Zen 5. On 32 quiet threads of Zen 3, at 740adf3c, the ratios were: the plain hour 1.6, small files 1.2, CSV 1.98, `decode` 1.2, `export` 1.6, and the hour of integers 1.7. The seconds below are from there.

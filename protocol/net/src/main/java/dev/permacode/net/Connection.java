@@ -17,8 +17,7 @@ import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What both ends of a connection do: send and receive frames, and notice a peer that is gone. While
- * a call is open, each end sends something every second. All state belongs to the event loop.
+ * What both ends of a connection do: send and receive frames, and notice a peer that is gone. While a call is open, an end that has sent nothing for a second sends a pulse. All state belongs to the event loop.
  *
  * <p>Time is counted in ticks, so that a process that was paused doesn't blame its peers on waking.
  * An idle connection has none, and so costs only its memory. The kernel then watches the peer.
@@ -30,6 +29,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   /** Under the time after which firewalls commonly forget a connection. */
   private static final int KEEP_ALIVE_SECONDS = 60;
 
+  /** Ticks fall on multiples of this, so that a thread wakes once for hundreds of connections. */
+  private static final long TICK_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   final Channel channel;
   final FrameWriter writer = new FrameWriter();
 
@@ -39,6 +41,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   private final @Nullable Tls tls;
   private @Nullable Identity identity;
   private boolean isTicking;
+ private boolean hasSentSinceTick;
   private int silentSeconds;
   private long receivedBytes;
   private boolean greeted;
@@ -111,6 +114,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   /** The callback runs when the frame has left, or never will. */
   final void send(Frame frame, Runnable whenGone) {
     writer.add(frame, whenGone);
+ hasSentSinceTick = true;
     wake();
     // Frames sent in one turn of the event loop share a system call.
     if (!writeScheduled) {
@@ -173,7 +177,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   final void wake() {
     if (!isTicking && channel.isActive()) {
       isTicking = true;
-      channel.eventLoop().schedule(this::tick, 1, TimeUnit.SECONDS);
+      long offGrid = Math.floorMod(System.nanoTime(), TICK_GRID_NANOS) - TICK_GRID_NANOS / 2;
+      channel.eventLoop().schedule(this::tick, TimeUnit.SECONDS.toNanos(1) - offGrid, TimeUnit.NANOSECONDS);
       checkCredential();
     }
   }
@@ -190,9 +195,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
       close("it has been silent for " + silenceLimitSeconds + " s");
       return;
     }
-    if (busy && writer.unsentBytes() == 0) {
+    if (busy && !hasSentSinceTick && writer.unsentBytes() == 0) {
       send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
     }
+    hasSentSinceTick = false;
     everySecond();
     isTicking = false;
     if (busy || paused || writer.unsentBytes() > 0 || !channel.isWritable() || needsTicks()) {

@@ -17,7 +17,9 @@ import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What both ends of a connection do: send and receive frames, and notice a peer that is gone. While a call is open, an end that has sent nothing for a second sends a pulse. All state belongs to the event loop.
+ * What both ends of a connection do: send and receive frames, and notice a peer that is gone. While
+ * a call is open, an end that has sent nothing for a second sends a pulse. All state belongs to the
+ * event loop.
  *
  * <p>Time is counted in ticks, so that a process that was paused doesn't blame its peers on waking.
  * An idle connection has none, and so costs only its memory. The kernel then watches the peer.
@@ -41,7 +43,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   private final @Nullable Tls tls;
   private @Nullable Identity identity;
   private boolean isTicking;
- private boolean hasSentSinceTick;
+  private boolean hasSentSinceTick;
   private int silentSeconds;
   private long receivedBytes;
   private boolean greeted;
@@ -114,7 +116,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   /** The callback runs when the frame has left, or never will. */
   final void send(Frame frame, Runnable whenGone) {
     writer.add(frame, whenGone);
- hasSentSinceTick = true;
+    hasSentSinceTick = true;
     wake();
     // Frames sent in one turn of the event loop share a system call.
     if (!writeScheduled) {
@@ -178,7 +180,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
     if (!isTicking && channel.isActive()) {
       isTicking = true;
       long offGrid = Math.floorMod(System.nanoTime(), TICK_GRID_NANOS) - TICK_GRID_NANOS / 2;
-      channel.eventLoop().schedule(this::tick, TimeUnit.SECONDS.toNanos(1) - offGrid, TimeUnit.NANOSECONDS);
+      channel
+          .eventLoop()
+          .schedule(this::tick, TimeUnit.SECONDS.toNanos(1) - offGrid, TimeUnit.NANOSECONDS);
       checkCredential();
     }
   }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,17 @@ final class Liveness {
 
   private static final int PAUSES_AMID_HANDSHAKES = 4;
 
+  /** Of a load's many writers, one in so many is quick to probe each node. */
+  private static final int WRITERS_PER_WATCHER = 16;
+
+  /** The others wait so much longer, or they would all probe the node with the least time. */
+  private static final long WAIT_FOR_WATCHERS_NANOS = Duration.ofMillis(750).toNanos();
+
   final Duration pauseAllowed;
   private final ShardMap shardMap;
   private final Scheduler scheduler;
   private final long startNanos;
+  private final OptionalInt placeInCrowd;
   private final Map<Integer, Peer> peers = new HashMap<>();
   private int openCalls;
   private int awaitedPeers;
@@ -41,7 +49,8 @@ final class Liveness {
   private long usualProbeNanos;
   private long handshakesUntil;
 
-  Liveness(ShardMap shardMap, Duration pauseAllowed) {
+  Liveness(ShardMap shardMap, Duration pauseAllowed, OptionalInt placeInCrowd) {
+    this.placeInCrowd = placeInCrowd;
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
     this.pauseAllowed = pauseAllowed;
@@ -136,6 +145,11 @@ final class Liveness {
       }
     }
 
+    boolean isWatchedByOthers() {
+      return placeInCrowd.isPresent()
+          && (placeInCrowd.getAsInt() + node) % WRITERS_PER_WATCHER != 0;
+    }
+
     boolean answersAfter(long time, long pauseNanos) {
       probeEvery(pauseNanos);
       return vitalsAskedAt >= time;
@@ -163,7 +177,7 @@ final class Liveness {
      */
     boolean isHopeless(int[] others) {
       long limit = silenceAllowedNanos() * leniency;
-      if (now() - sentAt < limit / 4) {
+      if (now() - sentAt < limit / 4 + (peer.isWatchedByOthers() ? WAIT_FOR_WATCHERS_NANOS : 0)) {
         return false;
       }
       synchronized (Liveness.this) {

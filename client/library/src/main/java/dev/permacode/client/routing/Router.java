@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -69,7 +70,11 @@ public final class Router {
       ShardMap shardMap, ServerChoice choice, Duration pauseAllowed, int part, int parts) {
     this.shardMap = shardMap;
     this.choice = choice;
-    this.liveness = new Liveness(shardMap, pauseAllowed);
+    this.liveness =
+        new Liveness(
+            shardMap,
+            pauseAllowed,
+            parts < shardMap.context.fanOut() ? OptionalInt.empty() : OptionalInt.of(part));
     this.secondTries = new SecondTries(shardMap.context.scheduler());
     this.grid = new Grid(shardMap, choice, liveness, part, parts);
     this.mayExtend = new AtomicBoolean(!choice.anyHolder);

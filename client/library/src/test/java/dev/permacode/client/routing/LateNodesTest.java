@@ -92,6 +92,32 @@ class LateNodesTest extends InlineScheduler implements Transport {
   }
 
   @Test
+  void fewOfManyWritersProbeANodeThatIsALittleLate(@TempDir Path folder) {
+    connectTo(250, folder);
+    List<Integer> probed = new ArrayList<>();
+    vitals =
+        node -> {
+          probed.add(node);
+          return Optional.of(new Reply.Vitals(nanos, 0));
+        };
+    for (int part = 0; part < 64; part++) {
+      writer = Router.forPart(shardMap, part, 64);
+      offer(IntStream.range(0, 250).map(node -> node == 0 ? 600 : 400).toArray());
+    }
+    assertThat(probed).containsExactly(0, 0, 0, 0);
+  }
+
+  @Test
+  void yetEachGivesUpAFrozenNodeByItself(@TempDir Path folder) {
+    connectTo(250, folder);
+    writer = Router.forPart(shardMap, 1, 64);
+    vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);
+    assertThat(offer(IntStream.range(0, 250).map(node -> node == 0 ? NEVER : 200).toArray()))
+        .isBetween(0.2 + 0.75 + 0.8, 0.2 + 0.75 + 1.2);
+    assertThat(struckBy(writer)).containsExactly(0);
+  }
+
+  @Test
   void butNotWhileAllAreSlowToAnswerProbes(@TempDir Path folder) {
     connectTo(250, folder);
     probeMillis = 1000;

@@ -1,5 +1,7 @@
 package dev.permacode.client;
 
+import java.util.function.Function;
+
 import dev.permacode.client.load.Excess;
 import dev.permacode.client.load.LargeLoadQueue;
 import dev.permacode.client.load.Participation;
@@ -144,6 +146,14 @@ public final class Load implements AutoCloseable {
     return prepare(Crew.NONE);
   }
 
+  /**
+   * Sends the last strings, for a caller that has yet to decide. Nothing can be committed before
+   * {@link #commit}. Every stream must have ended.
+   */
+  public void sendAhead() {
+    deliver(Crew.NONE, true, tally -> tally);
+  }
+
   /** Like {@link #prepare()}, with the strings of the crew's contributions too. */
   public Prepared prepare(Crew crew) {
     Optional<LoadState.Checked> checked = deliver(crew, true);
@@ -197,6 +207,13 @@ public final class Load implements AutoCloseable {
 
   /** Returns the check of a load that is withheld, or nothing once the id is committed. */
   private Optional<LoadState.Checked> deliver(Crew crew, boolean withheld) {
+    Optional<LoadState.Checked> checked =
+        deliver(crew, withheld, tally -> awaitLeader(committedBefore ? Crew.NONE : crew, tally, withheld));
+    endPhase("commit");
+    return checked;
+  }
+
+  private <T> T deliver(Crew crew, boolean withheld, Function<RowTally, T> onceSent) {
     if (withdrawn) {
       throw new IllegalStateException("This load has failed or been closed.");
     } else if (sent == null) {
@@ -209,10 +226,7 @@ public final class Load implements AutoCloseable {
       if (sent == null) {
         sent = sendLastWave(crew, read);
       }
-      Optional<LoadState.Checked> checked =
-          awaitLeader(committedBefore ? Crew.NONE : crew, sent, withheld);
-      endPhase("commit");
-      return checked;
+      return onceSent.apply(sent);
     } catch (RuntimeException | Error failure) {
       // A crew is the caller's code and may throw anything, before the commit or after it.
       withdrawn = true;

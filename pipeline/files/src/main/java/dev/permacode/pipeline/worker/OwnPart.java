@@ -1,5 +1,7 @@
 package dev.permacode.pipeline.worker;
 
+import dev.permacode.client.Load;
+
 import dev.permacode.client.Dictionary;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
@@ -21,7 +23,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's part of a load of its own files. It commits only on the command's word. */
-final class OwnPart {
+final class OwnPart implements LoadTask.Committer {
   private final CompletableFuture<Boolean> isRead = new CompletableFuture<>();
   private final CountDownLatch mayCommit = new CountDownLatch(1);
   private final CompletableFuture<LoadTask.Result> result = new CompletableFuture<>();
@@ -82,7 +84,7 @@ final class OwnPart {
               false,
               request.terms(),
               outlet,
-              this::commit),
+              this),
           Progress.NONE);
     }
   }
@@ -112,7 +114,19 @@ final class OwnPart {
             roots.locate(output.folder()), output.request(), paths, new SystemScheduler());
   }
 
-  private void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)
+  /** The nodes search while the slowest worker reads, and while the command's word is on its way. */
+  @Override
+  public void expect(Load load) {
+    isRead.complete(true);
+    try {
+      load.sendAhead();
+    } catch (PermacodeException e) {
+      throw withoutAdvice(e);
+    }
+  }
+
+  @Override
+  public void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)
       throws IOException, InterruptedException {
     isRead.complete(true);
     mayCommit.await();
@@ -122,11 +136,13 @@ final class OwnPart {
       var _ = commit.get();
     } catch (PermacodeException e) {
       isUnsettled = followsACommit || e.kind() == Kind.OUTCOME_UNKNOWN;
-      // The command adds the advice, in its own terms.
-      throw e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause
-          ? cause
-          : e;
+      throw withoutAdvice(e);
     }
+  }
+
+  /** The command adds it, in its own terms. */
+  private static PermacodeException withoutAdvice(PermacodeException e) {
+    return e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause ? cause : e;
   }
 
   WorkerReply finish() throws IOException, InterruptedException {

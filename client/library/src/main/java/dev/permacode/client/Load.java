@@ -1,7 +1,5 @@
 package dev.permacode.client;
 
-import java.util.function.Function;
-
 import dev.permacode.client.load.Excess;
 import dev.permacode.client.load.LargeLoadQueue;
 import dev.permacode.client.load.Participation;
@@ -32,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -208,7 +207,10 @@ public final class Load implements AutoCloseable {
   /** Returns the check of a load that is withheld, or nothing once the id is committed. */
   private Optional<LoadState.Checked> deliver(Crew crew, boolean withheld) {
     Optional<LoadState.Checked> checked =
-        deliver(crew, withheld, tally -> awaitLeader(committedBefore ? Crew.NONE : crew, tally, withheld));
+        deliver(
+            crew,
+            withheld,
+            tally -> awaitLeader(committedBefore ? Crew.NONE : crew, tally, withheld));
     endPhase("commit");
     return checked;
   }

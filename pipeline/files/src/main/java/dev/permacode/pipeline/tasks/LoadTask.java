@@ -66,9 +66,12 @@ public record LoadTask(
   @FunctionalInterface
   public interface Committer {
     /** It must run {@code commit}, which returns the version. */
-    void commit(String dictionary, String loadId, Parallel.Pending<Long> commit) throws IOException, InterruptedException;
+    void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)
+        throws IOException, InterruptedException;
 
-    /** A job's only load is about to be committed. A committer that will wait can put that to use. */
+    /**
+     * A job's only load is about to be committed. A committer that will wait can put that to use.
+     */
     default void expect(Load load) {}
   }
 
@@ -236,7 +239,11 @@ public record LoadTask(
   /** No commit can be undone, so several are all staged and checked before the first. */
   private SequencedMap<String, LoadResult> commit(PendingLoads loads, Coder coder)
       throws IOException, InterruptedException {
-    if (loads.all().size() > 1) { var _ = prepare(loads, coder); } else { committer.expect(loads.of(coding.target())); }
+    if (loads.all().size() > 1) {
+      var _ = prepare(loads, coder);
+    } else {
+      committer.expect(loads.of(coding.target()));
+    }
     SequencedMap<String, LoadResult> results = new LinkedHashMap<>();
     for (var load : loads.all().entrySet()) {
       committer.commit(

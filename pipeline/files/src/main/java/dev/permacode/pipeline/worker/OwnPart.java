@@ -1,8 +1,7 @@
 package dev.permacode.pipeline.worker;
 
-import dev.permacode.client.Load;
-
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Load;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.SystemScheduler;
@@ -78,13 +77,7 @@ final class OwnPart implements LoadTask.Committer {
               request.layout());
       return pipeline.run(
           new LoadTask(
-              coding,
-              request.loadId(),
-              request.part(),
-              false,
-              request.terms(),
-              outlet,
-              this),
+              coding, request.loadId(), request.part(), false, request.terms(), outlet, this),
           Progress.NONE);
     }
   }
@@ -114,7 +107,9 @@ final class OwnPart implements LoadTask.Committer {
             roots.locate(output.folder()), output.request(), paths, new SystemScheduler());
   }
 
-  /** The nodes search while the slowest worker reads, and while the command's word is on its way. */
+  /**
+   * The nodes search while the slowest worker reads, and while the command's word is on its way.
+   */
   @Override
   public void expect(Load load) {
     isRead.complete(true);
@@ -142,7 +137,9 @@ final class OwnPart implements LoadTask.Committer {
 
   /** The command adds it, in its own terms. */
   private static PermacodeException withoutAdvice(PermacodeException e) {
-    return e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause ? cause : e;
+    return e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause
+        ? cause
+        : e;
   }
 
   WorkerReply finish() throws IOException, InterruptedException {

@@ -95,6 +95,7 @@ final class Team implements AutoCloseable {
     private volatile boolean isWatched;
     private volatile boolean hasAnswered;
     private volatile boolean hasPlace;
+    private volatile boolean hasEndedJob;
     private volatile @Nullable PermacodeException trouble;
     private volatile CompletableFuture<?> joining = CompletableFuture.completedFuture(true);
 
@@ -109,7 +110,7 @@ final class Team implements AutoCloseable {
           (hasPlace && trouble == null)
               ? silence().compareTo(BETWEEN_JOINS) >= 0
               : turns++ % TURNS_BETWEEN_JOINS == 0;
-      if ((isDue || isWatched) && joining.isDone()) {
+      if ((isDue || isWatched) && joining.isDone() && !hasEndedJob) {
         isWatched = false;
         askedNanos = scheduler.nanoTime();
         CompletableFuture<byte[]> answer =
@@ -188,6 +189,9 @@ final class Team implements AutoCloseable {
         throw e;
       }
       R reply = (R) replyIn(answer);
+      if (reply instanceof WorkerReply.Outcome) {
+        hasEndedJob = true;
+      }
       heardNanos = scheduler.nanoTime();
       return reply;
     }
@@ -225,6 +229,9 @@ final class Team implements AutoCloseable {
     timer.shutdownNow();
     List<CompletableFuture<?>> awaited = new ArrayList<>();
     for (Member member : members) {
+      if (member.hasEndedJob) {
+        continue;
+      }
       // After any Join that is under way, which would begin the job again.
       CompletableFuture<?> ended =
           member

@@ -24,6 +24,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,7 @@ public final class Worker implements AutoCloseable {
   private static final int JOBS_AT_ONCE = 2;
 
   private static final Duration ABANDONED_AFTER = Duration.ofSeconds(15);
+  private static final int FINISHED_JOBS_KEPT = 64;
   private static final long ANNOUNCE_AGAIN_MILLIS = 2_000;
 
   /**
@@ -67,6 +70,10 @@ public final class Worker implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("worker-timer").factory());
   private final Map<Long, WorkerJob> jobs = new HashMap<>();
+
+  /** The last jobs that ended here by themselves. A Join may have crossed their answers. */
+  private final Deque<Long> finishedJobs = new ArrayDeque<>();
+
   private final KnownDictionaries known = new KnownDictionaries();
   private final IdleHeap heap;
   private final Pipeline pipeline;
@@ -160,11 +167,27 @@ public final class Worker implements AutoCloseable {
         end(call.job());
         yield new WorkerReply.Done();
       }
+      case WorkerRequest.FinishOwn _ -> {
+        WorkerReply outcome = jobOf(call).answer(call);
+        noteFinished(call.job());
+        end(call.job());
+        yield outcome;
+      }
       default -> jobOf(call).answer(call);
     };
   }
 
+  private synchronized void noteFinished(long id) {
+    finishedJobs.add(id);
+    if (finishedJobs.size() > FINISHED_JOBS_KEPT) {
+      finishedJobs.remove();
+    }
+  }
+
   private synchronized boolean join(long id, Duration timeout, Limits limits) {
+    if (finishedJobs.contains(id)) {
+      return true;
+    }
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
       Permacode client = Permacode.connect(transport, settings.cluster, options);

@@ -22,4 +22,38 @@ All printed what their pages say, but for the format's number after `upgrade`. O
 
 Nothing needed fixing.
 
-**Not run:** nodes off loopback or under systemd, `give-up`, curl with TLS, and the old pages' examples for installing, building, Java, Python and Spark.
+## The examples for programs
+
+These ran against the archive of 8b7e5985, changed only in their ports and in the version in the jars' names. Releases that print the same example were run once.
+
+| Example | Releases | Result |
+|---|---|---|
+| The Java client's, on Java 17 with the archive's jar | All four | Prints what its page says |
+| pandas through the gateway, in its three forms | All four | The same |
+| curl, and both pyarrow and curl with TLS | All four | The right codes and values |
+| PySpark, Java and `spark-shell`, on Spark 4.1 | All four | Prints what its page says |
+| Bitmaps read by pyroaring, and by ClickHouse's query | All four | The right counts |
+
+Examples call little of an interface, so `javap` also compared c2d82069's public classes for clients and Spark with these. `Extension` has gone, and has a step.
+So have some members of `PackedBlock`, `Strings`, `RowTally`, `Spellings` and `Identity`, which no page named. Every metric and `PERMACODE_` variable that its pages name is still in the sources.
+
+**Not run:** nodes off loopback or under systemd, `give-up`, Prometheus's configuration, and the old pages' examples for installing and building.
+
+## A fresh clone, and the archive
+
+| At 8b7e5985 | Result |
+|---|---|
+| `bin/permacode demo`, and the README's example | Passed. Maven's libraries were already on the machine. |
+| `bin/release`, and its checksums | Passed |
+| The archive outside the checkout, with an empty environment and no Java on the `PATH` | It says 0.5.0, and runs its own Java |
+| The README's hourly job, twice, on two workers against MinIO | 400,000 skewed rows decode to their input. The codes are exactly 1 to 169,877, which is the count of the input and of its bitmap. |
+| All of `docs/hourly-job.md`, with `s3://` paths and `--on-workers` | Prints what the page says |
+
+## Changed fault tests
+
+0be75d71, 242a8eda and 54c02642 ask at least as much as the tests that they replace. 575c60d4 dropped two checks that 242a8eda had just added to `SpoiltCopyTest`. Put back, both fail, and neither for a fault of the product:
+
+- With the drained node stopped as soon as its files had gone, `verify` says that it can't reach that node.
+- A repair's copy that is spoilt on the device alone is not found within 30 s, since only `verify` and the daily scrub look there. With `verify` run, four such copies in a row were all replaced, and every code read meanwhile was right.
+
+The search for repeated code found no logic worth sharing: its longest pairs are records' fields, options and methods that only delegate.

@@ -70,8 +70,52 @@ The machines also spent 156 core-seconds outside our processes, where their traf
 **Why it is not 100 core-seconds.** By the classes in 25 machines' stacks, a node's samples were 36% search, 24% staging, 13% compiler, 10% network and 4% index. A third of a worker's were still the compiler, in hours 11 and 12.
 Search and staging alone are the whole goal. A piece has about 60 mixed ids, so little is shared between strings.
 
-## Questions for the next runs
+## Three more questions
 
 5. Over a third of a machine's time goes outside our processes. How many packets does an hour take, and what does one cost there? Loopback has no such cost.
 6. Which flags of the compiler suit workers and nodes on two cores? One machine's runs vary by more than the flags do. Here each set has 50 machines in the same hours.
 7. A quarter of the shards makes pieces four times as long. Does that shorten the hour, or do the slowest machines decide it all the same?
+
+They were put to one set of 250 machines. Each row is a new cluster, in this order, with every code checked. *Before* is 0be75d71, and *after* adds four changes, which were timed only together.
+
+| | First load, s | Ten hours, s | Median | Core-seconds of the last: nodes, workers | The leader killed; a node frozen |
+|---|---|---|---|---|---|
+| Before | 53 | 2.95, 2.21, 2.23, 2.11, 1.92, 2.00, 1.92, 1.85, 1.86, 2.13 | 2.05 | 166, 120 | |
+| After | 56 | 2.86, 2.30, 1.80, 1.97, 1.70, 1.60, 1.84, 1.73, 2.04, 1.70 | 1.82 | 169, 101 | |
+| After, with 1,024 shards and five sets of flags | 48 | 2.64, 2.09, 2.14, 1.81, 1.98, 1.97, 1.74, 1.84, 1.87, 1.83 | 1.92 | 190, 69 | |
+| Before | 54 | 3.71, 2.50, 2.37, 2.16, 2.07, 2.03, 2.49, 2.12, 2.10, 2.01 | 2.14 | 162, 120 | 1.96; 3.05 |
+| After | 56 | 3.49, 2.40, 2.11, 2.14, 2.31, 2.05, 1.83, 1.75, 1.72, 2.03 | 2.08 | 169, 99 | 1.99; 2.56 |
+
+That is two turns each, not three. The changes won 15 of the 20 pairs of hours, and 0.17 s on average. They lost 2 to 3 s in a first load, and the median hour's core-seconds rose from 290 to 293 and 305.
+
+| Change | Why | Seen |
+|---|---|---|
+| A worker sends its strings as soon as it has read them, with the commit withheld (cfbe1fab) | All waited for the slowest reader, and for the command's word | All machines are busy from 0.2 s, where they were from 0.3 or 0.4. A slow worker's pieces now get searches of their own |
+| One writer in 16 probes a late node at once, and the rest 0.75 s later. They hear of strikes from the leader (7465db8c) | 250 writers all probed the machine with the least time | Not alone |
+| Connections tick together, and send no pulse after other frames (64a4cfc5) | A timer for each of 500 connections | Not alone |
+| A worker's job ends with its last answer (8f60419b) | One more round of 250 calls | Not alone |
+
+**5. Packets.** An hour's 4.3 s have 5.7 million TCP segments, counting the tunnel's own, and about 165 core-seconds outside our processes. But with no load at all there is a burst every 2 s, of 630,000 segments and
+about 30 core-seconds, in which nodes and workers use nothing. So about 65 of the 165 are the network's own upkeep, and the hour's traffic costs about 100. Fetching codes is a million segments in 0.15 s, for a tenth of the bytes.
+
+**6. Flags.** None of these was kept. Core-milliseconds of the median machine of 50, whose speeds differ, so that a twentieth means nothing:
+
+| | First load | Hours 2 to 10, median | Of which the optimising compiler, mean |
+|---|---|---|---|
+| A node as it is | 27,200 | 710 | 99 |
+| Thresholds a quarter as high again | 28,700 | 800 | 197 |
+| Thresholds a hundred times as high, or more | 30,000 | 810 | 79 |
+| The parallel collector | 26,800 | 780 | 106 |
+| The serial one | 25,500 | 715 | 101 |
+| A worker as it is | 17,400 | 300 | 76 |
+| With a node's flags | 14,700 | 380 | 114 |
+| With no vectors | 14,000 | 320 | 71 |
+| With no vectors, no traps and high thresholds | 15,100 | 320 | 26 |
+| With no optimising compiler | 12,200 | 295 | 0 |
+
+What one set saves in compiling, it spends in running. A worker with no optimising compiler is level for ten hours, and would stay there, while the usual one goes on falling. On two cores vectors seem to cost a worker a fifth of a first load of mixed ids. That was not tried with UUIDs, where they gain most.
+
+**7. Shards.** A quarter as many did not shorten the hour. That cluster's workers used about a fifth less, which the flags may share in, and its nodes no less.
+
+**The slowest machine's own work is the hour.** In the samples, taken every 50 ms, the median machine has read, sent and searched by 0.6 s. The last ones are busy without a gap until 1.2 to 1.4 s, with up to half of their time withheld by the host,
+or with a processor half as fast. They are other machines in each hour, so passing over the last hour's would gain nothing. The commit then takes 0.04 s, fetching codes 0.2 to 0.3, and the start and the writing 0.25 together.

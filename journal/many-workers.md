@@ -119,3 +119,8 @@ What one set saves in compiling, it spends in running. A worker with no optimisi
 
 **The slowest machine's own work is the hour.** In the samples, taken every 50 ms, the median machine has read, sent and searched by 0.6 s. The last ones are busy without a gap until 1.2 to 1.4 s, with up to half of their time withheld by the host,
 or with a processor half as fast. They are other machines in each hour, so passing over the last hour's would gain nothing. The commit then takes 0.04 s, fetching codes 0.2 to 0.3, and the start and the writing 0.25 together.
+
+## Two last questions
+
+8. Fetching codes is a million segments for a tenth of the bytes. Is it quicker through relays, with an eighth of the messages?
+9. On two cores, is the hour shorter if the compiler yields to it? Both are timed in turns, hour by hour, in one cluster.

@@ -50,15 +50,15 @@ final class Warming {
 
   private void fill() {
     long changes = changes();
-    boolean needed = !holdsAllWithRoomToSpare();
-    if (needed) {
+    // What is written enters the cache, so a young dictionary needs no pass.
+    if (!holdsAll() || cache.usage().heldBytes() > cache.capacity() / 2) {
       planFor(true).keep(cache, () -> !replicas.isStopping());
     }
     warm = true;
     if (isIdle()) {
       cache.prepareToGrow();
     }
-    if (needed) {
+    if (!holdsAll()) {
       // The other shards are needed for pinned reads, and when their servers fail.
       planFor(false).fillUnused(cache, this::isIdle);
     }
@@ -66,11 +66,9 @@ final class Warming {
     machine.scheduler().sleep(REST);
   }
 
-  /** What is written enters the cache, so a young dictionary needs no pass. */
-  private boolean holdsAllWithRoomToSpare() {
-    Cache.Usage usage = cache.usage();
-    return usage.heldBytes() <= usage.capacityBytes() / 2
-        && usage.heldBytes() >= replicas.holdings().stream().mapToLong(Holdings::bytes).sum();
+  private boolean holdsAll() {
+    return cache.usage().heldBytes()
+        >= replicas.holdings().stream().mapToLong(Holdings::bytes).sum();
   }
 
   private boolean isIdle() {

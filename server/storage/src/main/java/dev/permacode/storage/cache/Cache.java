@@ -245,13 +245,22 @@ public final class Cache {
 
   private void fill(Ranges ranges, Tier tier, BooleanSupplier mayGoOn) {
     // First, or the reads would push out pages that are wanted further on.
-    ranges.forPages(0, Long.MAX_VALUE, (_, key) -> pages.raise(key, tier));
-    for (long from = 0, end = ranges.pages();
+    Ranges missing = new Ranges();
+    for (int i = 0; i < ranges.count(); i++) {
+      boolean isWhole = true;
+      for (long key = ranges.firstKey(i), last = ranges.lastKey(i); key <= last; key++) {
+        isWhole &= pages.raise(key, tier);
+      }
+      if (!isWhole) {
+        missing.addFrom(ranges, i);
+      }
+    }
+    for (long from = 0, end = missing.pages();
         from < end && mayGoOn.getAsBoolean();
         from += PAGES_PER_FILL) {
       ReadPlan plan = new ReadPlan();
       int room = pages.room(tier);
-      ranges.forPages(
+      missing.forPages(
           from,
           from + PAGES_PER_FILL,
           (file, key) -> {

@@ -39,8 +39,12 @@ public final class Ranges {
 
   void addAll(Ranges others) {
     for (int i = 0; i < others.count; i++) {
-      add(others.files[i], others.positions[i], others.lengths[i]);
+      addFrom(others, i);
     }
+  }
+
+  void addFrom(Ranges others, int range) {
+    add(others.files[range], others.positions[range], others.lengths[range]);
   }
 
   public int count() {

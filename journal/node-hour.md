@@ -4,7 +4,7 @@
 
 After [the index runs](index-runs.md#from-the-socket-to-the-disk) the nodes took 21 of the hour's 41 core-seconds, and joining and staging 0.8 s. Five times DuckDB's speed leaves them 9 and 0.35 s.
 
-**Both are missed.** On the new EPYC they now take 14 core-seconds, against 20, and the join 0.54 s, against 0.66. On the old EPYC no gain showed.
+**Both are missed.** On the new EPYC they now take 14 core-seconds, against 20, and the join 0.54 s, against 0.66. On the old EPYC no gain showed, until [the third copy followed the commit](#the-third-copy-follows-the-commit): the hour then fell from 1.58 s to 1.34.
 
 | 32 cores, every code checked | Hours | Nodes' core-seconds | Join, s | Wall, s |
 |---|---|---|---|---|
@@ -34,7 +34,39 @@ So the processors limit it, and the nodes are level with each other. Monitors ta
 waits for nothing, and its join is 1.7 times as long. It was not profiled.
 
 **The disk is the next limit.** Three copies are 1.38 GB, which take this one 0.42 s at its best. The thread that writes is already in `pwrite` for most of the join, and copies wait for it.
-So 0.35 s needs the third copy to follow the commit, as the prototype's does.
+The prototype's third copy follows the commit, and now ours does too.
+
+## The third copy follows the commit
+
+A majority is two copies, so each node puts off the third of its file that is *spare* (`SpareCopies`). The leader's rule for a majority is untouched.
+
+The three designs took turns hour by hour in one process, in three runs of `bin/bench hourly --build-with-codes --hours 10 --rest 2` on an old EPYC. Each has nine of hours 2 to 10, with every code checked, and a profiler on for most.
+
+| Spare copies | Wall, s: median; range | Join, s | Commit, s | Core-seconds, with the copies |
+|---|---|---|---|---|
+| In the one file, as before | 1.58; 1.51 to 1.70 | 0.86 | 0.05 | 40.3 |
+| In a second file, at once | 1.52; 1.41 to 1.59 | 0.73 | 0.12 | 37.7 |
+| **In a second file, 450 ms later** | **1.34; 1.25 to 1.42** | 0.69 | 0.03 | 35.9 |
+
+The wrong guess was that taking them out of the first file is enough. The commit then lost half of the gain, probably because its log's sync queued behind them. The same work also takes fewer core-seconds when fewer cores share the memory.
+The second design is today's code without `awaitTurn`.
+
+A fixed wait would add to each load that has one slow holder. So the copies wait 350 ms once the leader asks for the rebase, and start after 150 ms if it hasn't. In one more run, that rule's six hours took 1.31 to 1.48 s,
+and the six between them, with no spare copies, 1.47 to 1.65, but for two of 2.4 and 3.5 that waited for the disk.
+
+**First loads don't use it.** Theirs gained nothing, at 33.8 and 36.4 s against 36.0. A third of 16 GB would also be missing for longer than `verify` and `status` allow. So it is for 32 to 256 MB of spare copies on a node, and the hour on 250 machines is too small for it.
+
+| What it costs | |
+|---|---|
+| Two copies and not three, after the confirmation | For 350 ms and the time of the copying. [Promise 1](../docs/promises.md) is as it was. |
+| Two files for each such load | The merges of full files, which begin at 256, begin after half as many hours. Not timed. |
+| A server that dies just then | Its spare copies are repaired from the second holder, and the next load waits for that. |
+
+Faults were timed at an eighth of the size on 3 cores, with `bin/bench faults`, and not at full size. With a slowed node, eight hours each in turns took 1.8 to 3.7 s, against 1.5 to 4.1 without spare copies; both medians were 2.9.
+One earlier pair had 4.6 against 2.8. With a killed node, two hours took 1.4 and 1.6 s, against 1.7 and 1.5.
+`SpareCopyTest` cuts the power and takes a disk at the confirmation, kills a holder then and at the rebase, holds up a sync, and ends the writer. One seed in six reaches such a copy.
+
+A segment now keeps its draft, since the server may index its own copy before the spare is fetched.
 
 ## Stages
 
@@ -58,7 +90,26 @@ Nanoseconds for each of the hour's 43 million distinct keys, from those two prof
 
 † With the heartbeats and chores of the ten seconds between hours.
 
-The rows of R4 alone are 65 ns, or 2.8 core-seconds. No other is over a sixth of the whole, so 9 core-seconds would take about ten more changes of this size.
+The first of those trials gave the same stages for an old EPYC: all three nodes, hours 3 to 8, and the three designs together. "All" is 18.6 core-seconds.
+
+| Stage | Old EPYC | Prototype | Roofline | Its largest part |
+|---|---|---|---|---|
+| Unpack and hash | 14 | 19 to 24 | 9 | |
+| Probe runs | 45 | 13 to 16 | 4 | Tagged pages, 11 |
+| Read and check the strings' pages | 40 | none | | Copying from memory, 20; checksums, 11 |
+| Compare | 15 | 7 to 9 | 6 | |
+| Second search; read-back and draft | 29; 24 | none | | |
+| Keep misses, answer, resolve | 22 | 4 to 5 | 2 | Packing codes, 5 |
+| Save runs; read them back; merge them | 11; 14; 14 | 19 | 3 | Merging is 32 over hours 3 to 12 |
+| Write and copy segments | 43 | 3 to 4 | 1 | Into the cache, 11 |
+| Sockets and codec | 68 | 18 to 23 | 9 | The kernel, 26; our copies and zeroing, 21; checksums, 7 |
+| Warming the cache; the collector | 25; 7 | not counted | | Fresh memory, 6 |
+| Compiler; all else | 28; 32 | not counted | | |
+| **All** | **433** | **66 to 80** | **31** | |
+
+**Why the hour is not 1.04 s.** Its 36 core-seconds would keep 32 cores busy for 1.1 s, and the nodes' half has no part left that one change would halve. Outside the kernel, no method has over a twentieth of their time.
+
+On the new EPYC the rows of R4 alone are 65 ns, or 2.8 core-seconds. No other is over a sixth of the whole, so 9 core-seconds would take about ten more changes of this size.
 
 ## Each change
 
@@ -72,6 +123,7 @@ The search was timed alone, on 12 shards of full size with six runs each. Builds
 | Short keys of mixed ids are copied with one fixed length | Keeping misses: 40% less |
 | Close reads are planned 32 at a time | Planning: half |
 | A search's buffers are kept for the next turn, and a scan's for the next block | About 25 of 160 bytes allocated a key, worked out. Not timed alone |
+| Warming makes no second pass over a cache that holds everything, and plans reads only for ranges that lack a page | Its passes: 9 ms a node and hour against 16, with 45 million strings, and each node in turn as the old one. At full size the row was 35 and 37 on two nodes, and 47 on the third |
 | A cast in `VectorSnappy.move` | With AVX-512, 3 of 16 processes never got their vectors, and kept trying for up to 10 core-seconds. Now 40 of 40 do |
 
 The last was a profile of types that two widths of vector shared. The compiler then could not tell the class of what was stored.
@@ -90,9 +142,10 @@ Runs that name stretches, and comparisons in a dictionary that has outgrown the 
 | Splitting a block of mixed keys by its groups | Nothing |
 | Merging slices of mixed ids packed (not built) | A lone writer's slices are never merged. With many waves, packing again is 25 ns of staging's 136, and the strings must be unpacked for their hashes anyway |
 | `-XX:MaxHeapFreeRatio=100` | It saves 0.1 core-seconds an hour in small heaps. With the default 5 GB there were no markings to save |
+| No safepoints in counted loops; that, with less unrolling | On the three nodes of one cluster, at an eighth of the size, searching and reading back cost 102 and 103 ns, against 100 |
 | Checking a page only as it enters the cache (not built) | About 20 ns a key, but R4 forbids it |
 
-A wrong guess was that the collector or a lock grows with 32 cores. Neither does.
+A wrong guess was that the collector or a lock grows with 32 cores. Neither does. Another was that merges of runs never give way to loads, since their steps are too short. `Upkeep.giveWayInSteps` adds those up.
 
 ## In turns with the last release
 
@@ -112,9 +165,7 @@ Only the run with DuckDB had rests. The hours of 4.06 and 3.00 s took the usual 
 
 ## What is next
 
-- Let the third copy follow the commit when the disk is shared. That takes a third of the writes and a tenth of the work out of the join.
 - Merges cost 25 to 35 ns an entry, spread evenly over decoding, sorting, coding and reading back. Only doing them once for all replicas would gain much.
-- A merge tells `Upkeep.giveWay` of 20 KB at a time, and that waits only for 320 KB or more. So merges of runs don't give way to loads.
-- Replies could be sent in parts, as requests are, and pieces decoded where they lie: about 6 ns a key.
+- Replies could be sent in parts, as requests are, and pieces decoded where they lie: 5 and 6 ns a key on the old EPYC, or half a percent of the hour each.
 - A load of many waves reads the whole index twice for each. With `--memory 300m`, at an eighth of the size, its searches cost four times as much.
 - On the old EPYC, hours 6 to 8 cost 6 core-seconds more with the same join. The cache's 1.4 GB of fresh memory an hour is suspected.

@@ -37,7 +37,7 @@ The library's binding can't turn its search off and keep its Huffman coding. It 
 
 A folder takes one new file at a time. So drafts are created during the read, and wait open on virtual threads, in up to a quarter of the descriptors. With 1,000 files, the write phase went from 0.21 s to 0.13.
 
-20,000 files of 100 rows took 8.9, 4.5 and 4.3 s on four cores, and DuckDB 2.4, which writes one file a core. A C program that only creates, syncs and renames as many took 1.3 to 1.4 s. So twice DuckDB's speed is below the file system's floor.
+20,000 files of 100 rows took 8.9, 4.5 and 4.3 s on four cores, and DuckDB 2.4, which writes one file a core. A C program that only creates, syncs and renames as many took 1.3 to 1.4 s. So twice DuckDB's speed was below the file system's floor there.
 Only 5,000 could wait there, with a limit of 20,000 descriptors. A third of the worker's time was still the compiler's in its fifth run.
 
 `syncfs` also waits for other programs' writes. On a shared disk, writing 500 files took 0.15 s in one run, and 1.1 and 1.7 in two others, presumably for that reason.
@@ -72,10 +72,10 @@ On those three cores. Each is of six commands in turns with the commit before, w
 
 | Change | What | Before | After |
 |---|---|---|---|
-| Lines of codes get one fixed Huffman code (`DigitMember`), in place of zlib's. They are 2% larger | The worker's core-s for 4.2 million rows of `.csv.gz`: median (worst) | 2.4 (3.3) | 2.1 (3.0) |
+| Lines of codes get one fixed Huffman code (`DigitMember`), in place of zlib's. They are 2% larger | The worker's user core-s for 4.2 million rows of `.csv.gz`: median (worst) | 2.4 (3.3) | 2.1 (3.0) |
 | A value of up to 16 bytes is copied as two words | ns to make a page of integers; of UUIDs; of mixed ids | 18.5; 40; 28 | 14.4; 39; 29 |
 | Huffman coding takes eight bytes a step | The same | 14.4; 39; 29 | 12.0; 30; 26 |
-| Those two | The worker's core-s to export 16 million integers | 1.38 (1.89) | 1.24 (1.81) |
+| Those two | The worker's user core-s to export 16 million integers | 1.38 (1.89) | 1.24 (1.81) |
 | | To decode 4.2 million | 0.74 (1.59) | 0.66 (1.42) |
 | An export asks for 65,536 codes at once, not 32,768 | Its seconds, when warm | 0.73 to 0.76 | 0.69 to 0.72: not kept, as it doubles a batch's memory for 5% |
 
@@ -83,15 +83,21 @@ An inflater of our own was not tried: it would have to beat libdeflate by half a
 
 ## What stops the rest
 
-The manual's figures are of 8fe1d35f, on 16 busy cores of Zen 5. On 32 quiet threads of Zen 3, at 740adf3c, the ratios were: the plain hour 1.6, small files 1.2, CSV 1.98, `decode` 1.2, `export` 1.6, and the hour of integers 1.7. The seconds below are from there.
+`bin/bench inputs --scale 0.1 --rest 0` at 8b7e5985, on 32 threads of Zen 3 with nothing else running. The host still kept the cores waiting for 150 s in 254. [Performance](../docs/performance.md) has the medians.
+Each run took about 8 s with its checks, so time limits cut off the last two of `decode` and all of `export` of UUIDs, the last two of `export` of integers, and the third of 20,000 files. The manual's rows with ‡ are therefore still of 8fe1d35f.
 
-| Work | Cause |
-|---|---|
-| `export` of UUIDs | Mostly the disk: about 1.2 GB take it 0.76 s at `dd`'s rate, and the export took 0.84 |
-| `.csv.gz` | zlib inflates for 290 ns a row, and deflates for 75. Together they are 55% of the worker |
-| `decode` | The compiler, at these sizes: its first three runs took 17, 6.3 and 3.8 core-seconds, and 0.92, 0.46 and 0.34 s. When warm, three misses of the cache for each row are 80 ns, and Huffman coding 50 |
-| `export` of integers | No one thing. In the worker, Huffman coding is 16 ns, unpacking 11, copying 10, writing 9 and the compiler 26. Nodes spend 10 on the keys, and over 60 on requests, sockets and compiling |
-| CSV, JSON Lines, wide Parquet | The plain hour of that size is itself only 1.6 times as fast. Parsing and checking text adds about 90 ns a row, Zstandard 60, and a dictionary page 30 |
+| Work | Seconds, in the order run | DuckDB's | Cause |
+|---|---|---|---|
+| 20,000 files | 3.23, 2.13 | 1.71, 1.65 | The file system's serial work, 0.5 to 0.8 s on the Xeon, is alone most of the goal of 0.84. These were a worker's first two such loads, and took 37 and 15 core-seconds. The second spent 0.43 s preparing and 1.1 writing |
+| 2,000 files | 1.27, 0.65, 0.58 | 1.69, 1.17, 1.13 | The compiler. The third was 1.95 times as fast |
+| An hour of integers | 0.82, 0.50, 0.37 | 0.92, 0.96, 0.84 | The compiler: 17, 5.7 and 5.4 core-seconds. The third was 2.3 times as fast |
+| Their `decode` | 1.02, 0.45, 0.37 | 0.46, 0.44, 0.47 | The compiler first: 17, 8.0 and 4.3 core-seconds. But on three cores the fourth to seventh were still only 1.6 times as fast. Of a warm worker's 200 ns a row, 90 are misses of the cache in marking, ranking and finding values. The nodes add 75 |
+| `decode` of UUIDs | 0.87 | 0.94 | The same |
+| `export` of integers | 0.68 | 0.51 | No one thing: on three cores it is level with DuckDB even when warm. The worker takes 65 ns a row, none of whose steps is over 14, and the nodes 45, to select keys and send them. DuckDB reads its own columns and flushes nothing; `dd` took 0.15 s for our bytes |
+| `.csv.gz`, by core-seconds | 12.8, 10.2, 10.2 | 18.3, 16.9, 17.1 | The codec: zlib's inflating was 48% of the worker |
+
+1,000 distinct ids met the goal with no change of its own. It took 0.20 s on both machines, and DuckDB 0.51 on this one and 0.34 on the other.
+The plain hour, likewise, was 1.6 times as fast at 740adf3c on such a machine, and 2.6 now, so these ratios are not exact.
 
 ## A second size
 
@@ -108,10 +114,12 @@ The manual's figures are of 8fe1d35f, on 16 busy cores of Zen 5. On 32 quiet thr
 | `decode`; `export` | 0.46 (1.0); 1.55 (2.07) | 0.63; 1.98 | 1.4; 1.3 |
 | Integers: an hour; `decode`; `export` | 0.60 (1.03); 0.39 (0.94); 0.79 (0.95) | 0.78; 0.36; 0.59 | 1.3; 0.9; 0.7 |
 
+At bce9354a, on three busy cores, seven runs each of integers gave `decode` 0.31 s (0.93) against 0.48, and `export` 0.53 (0.94) against 0.55.
+
 ## Next
 
 1. Warm a worker's decode and text paths at its start, as its S3 client is.
 2. Let an export take the nodes' stored blocks whole, and unpack them straight into pages.
 3. Keep a decode's table packed, which would spare half a miss a row and half of its memory.
-4. Small files: each is resolved to its real path twice, and its draft could be made with `O_TMPFILE`, outside the folder's lock.
+4. Small files: check names while the footers are read, and fill drafts while the rest are still being created.
 5. Parts that share an output lose up to 0.35 s in taking turns at its log.

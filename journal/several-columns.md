@@ -111,9 +111,12 @@ On 32 cores at 740adf3c, where the nodes had changed too, a time limit ended the
 
 The output is about 1.3 GB, which takes that disk 0.8 s at `dd`'s 1.6 GB/s. DuckDB flushes nothing.
 
+At 8b7e5985, on such a machine, a time limit left one cold run of each: 1.44 s, against 3.04 for three loads, and 2.82 and 2.71 for DuckDB. Nothing had been changed for this row, and the manual keeps the figures above.
+The pass spent 0.29 s reading, 0.72 joining and 0.27 writing, one after another. A third of DuckDB's time is 0.92 s, and `dd` alone took 0.62 for the output.
+
 ## What is left
 
-- Listing, the checks of the outputs' names, and renaming run on one thread, and are about half of a warm run of small files.
+- Listing, the checks of the outputs' names, and renaming run on one thread, and are about half of a warm run of small files. [Later work](other-inputs.md#created-during-the-read-and-closed) took a third off the whole.
 - Each file holds about 7 KB of heap until the end, beside its footer, which gives way. Some of that is each stream's own spellings.
 - Each output folder costs about ten flushes, so many partitions of one file each gain nothing. Folders in S3 are listed one by one.
 - `--on-workers` flushes each draft by itself.

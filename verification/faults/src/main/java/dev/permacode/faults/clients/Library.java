@@ -21,7 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -171,7 +174,7 @@ public final class Library implements Loader {
   }
 
   /** Returns what stands in its way; empty if nothing. */
-  public String resume(Subject subject, long after) {
+  public String resume(Subject subject, long after, BooleanSupplier isRightlyRefused) {
     long start = recorder.now();
     try {
       Version version = versionOf(permacode.resume(subject.name, after));
@@ -179,10 +182,32 @@ public final class Library implements Loader {
       subject.saw(version.number());
       return "";
     } catch (PermacodeException e) {
-      recorder.checkExcuse(e);
-      recorder.add(new Event.Resumed(call(subject, start), after, null));
+      // Such a refusal stays off the record, so that it accounts for no resumption.
+      if (e.kind() != Kind.INVALID || !isRightlyRefused.getAsBoolean()) {
+        recorder.checkExcuse(e);
+        recorder.add(new Event.Resumed(call(subject, start), after, null));
+      }
       return e.getMessage();
     }
+  }
+
+  /** The dictionary's size, if loads alone have taken it past this code. */
+  public OptionalLong sizeIfLoadedPast(Subject subject, long code) {
+    AtomicReference<List<Version>> listed = new AtomicReference<>(List.of());
+    recorder.expectSoon(
+        "versions are listed after a refusal",
+        () ->
+            recorder.attemptStep(subject, "library", () -> listed.set(versionsOf(subject)))
+                ? ""
+                : subject.name);
+    List<Version> versions = listed.get();
+    return versions.stream().anyMatch(it -> it.loadId().isEmpty() && it.size() >= code)
+        ? OptionalLong.empty()
+        : versions.stream().mapToLong(Version::size).filter(size -> size > code).max();
+  }
+
+  private List<Version> versionsOf(Subject subject) {
+    return open(subject).versions().stream().map(Library::versionOf).toList();
   }
 
   boolean alterToUuids(Subject subject) {
@@ -238,8 +263,7 @@ public final class Library implements Loader {
     return read(
         subject,
         call -> {
-          List<Version> versions =
-              open(subject).versions().stream().map(Library::versionOf).toList();
+          List<Version> versions = versionsOf(subject);
           return new Event.Listed(call.get(), versions);
         });
   }

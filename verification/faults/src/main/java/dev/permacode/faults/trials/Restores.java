@@ -11,8 +11,11 @@ import dev.permacode.faults.cluster.Folders;
 import dev.permacode.faults.cluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Versions are lost for good, several times over. An operator resumes the dictionaries while
@@ -36,6 +39,7 @@ final class Restores {
 
   private static final int ROUNDS = 3;
   private static final int FAULTS_BETWEEN = 12;
+  private static final int ROOM_FOR_LOADS = 1000;
   private static final String BACKUP = ".backup";
 
   /** What a client is left with from a history that is abandoned. */
@@ -173,11 +177,14 @@ final class Restores {
   private void resume(List<Remains> remains) throws IOException {
     for (int i = 0; i < subjects.size(); i++) {
       Subject subject = subjects.get(i);
-      long after = remains.get(i).after();
+      AtomicLong after = new AtomicLong(remains.get(i).after());
       Runnable word =
           () ->
               trial.recorder.expectSoon(
-                  "resume is taken", () -> trial.probe.resume(subject, after));
+                  "resume is taken",
+                  () ->
+                      trial.probe.resume(
+                          subject, after.get(), () -> raiseAboveFork(subject, after)));
       Node leader = trial.leader();
       try (ClientThreads operator = new ClientThreads(trial.recorder)) {
         operator.start(word);
@@ -188,6 +195,18 @@ final class Restores {
       }
       word.run();
     }
+  }
+
+  /** A fork can outgrow the lost history, whose highest code is then too low. Says if it has. */
+  private boolean raiseAboveFork(Subject subject, AtomicLong after) {
+    if (loss != Loss.FOLDERS_UNNOTICED) {
+      return false;
+    }
+    // The probe has seen the lost versions, and is halted.
+    Library newcomer = trial.cluster.connect(Trial.PROBE, Duration.ofSeconds(15));
+    OptionalLong size = newcomer.sizeIfLoadedPast(subject, after.get());
+    size.ifPresent(highest -> after.set(highest + ROOM_FOR_LOADS));
+    return size.isPresent();
   }
 
   private void commit(List<Input> loads) {

@@ -3,7 +3,6 @@ package dev.permacode.vectors;
 import static dev.permacode.core.strings.Polymur.LONGEST;
 import static dev.permacode.core.strings.Polymur.MIDDLING;
 import static dev.permacode.core.strings.Polymur.MIXER;
-import static dev.permacode.core.strings.Polymur.SHORTEST;
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.high;
 import static dev.permacode.vectors.Inlined.load;
@@ -24,6 +23,7 @@ import jdk.incubator.vector.LongVector;
  * overlapping words of seven bytes in pairs. Strings of other lengths go to the library.
  */
 final class VectorHash implements Kernels.Hashing {
+  private static final int SHORTEST = 8;
 
   private static final int LANES = 8;
 

@@ -7,9 +7,8 @@ import java.lang.reflect.InaccessibleObjectException;
 import java.util.Optional;
 
 /**
- * The library's PolymurHash 2.0, with a tweak of 0, and its keys. Strings of 8 to 49 bytes are
- * hashed here, bit for bit the same. Each range of lengths has a loop of its own, with no call and
- * no branch that the processor must guess.
+ * The library's PolymurHash 2.0, with a tweak of 0, and its keys. Strings about as long as a UUID
+ * are hashed here, bit for bit the same, in two loops that have no call.
  */
 public record Polymur(Hasher64 library, long k, long k2, long k3, long k4, long k7, long s)
     implements Kernels.Hashing {
@@ -21,8 +20,8 @@ public record Polymur(Hasher64 library, long k, long k2, long k3, long k4, long 
   public static final long MIXER = 0xe9846af9b1a615dL;
   public static final long SEVEN_BYTES = -1L >>> Byte.SIZE;
 
-  /** From here until those, a string takes two products. */
-  public static final int SHORTEST = 8;
+  /** After a shorter run the lengths are mixed, and so many strings go to the library. */
+  private static final int GOOD_RUN = 32;
 
   /** The library has no other way to tell its keys. As a named module it may refuse this one. */
   public static Optional<Polymur> of(Hasher64 library) {
@@ -51,56 +50,27 @@ public record Polymur(Hasher64 library, long k, long k2, long k3, long k4, long 
   public void ofRange(Strings strings, int from, int to, long[] into, int at) {
     byte[] bytes = strings.bytes();
     int[] offsets = strings.offsets();
-    for (int first = from; first < to; first += Long.SIZE) {
-      int count = Math.min(Long.SIZE, to - first);
-      int target = at + first - from;
-      long middling = having(MIDDLING, LONGEST, offsets, first, count);
-      long others = ~middling & (-1L >>> -count);
-      long brief = others == 0 ? 0 : having(SHORTEST, MIDDLING - 1, offsets, first, count);
-      multiplyFourTimes(bytes, offsets, first, middling, into, target - first);
-      multiplyTwice(bytes, offsets, first, brief, into, target - first);
-      mix(into, target, target + count);
-      for (others &= ~brief; others != 0; others &= others - 1) {
-        int row = first + Long.numberOfTrailingZeros(others);
-        into[target + row - first] =
+    int shift = at - from;
+    for (int row = from; row < to; ) {
+      int end = multiply(bytes, offsets, row, to, into, shift);
+      mix(into, row + shift, end + shift);
+      int next = Math.min(to, end + (end - row < GOOD_RUN ? GOOD_RUN : 1));
+      for (row = end; row < next; row++) {
+        into[row + shift] =
             library.hashBytesToLong(bytes, offsets[row], offsets[row + 1] - offsets[row]);
       }
     }
   }
 
-  /** A bit for each of up to 64 strings whose length is in the range. */
-  private static long having(int least, int most, int[] offsets, int first, int count) {
-    long rows = 0;
-    for (int row = first + count - 1; row >= first; row--) {
-      int length = offsets[row + 1] - offsets[row];
-      rows = 2 * rows + (((least - 1 - length) & (length - most - 1)) >>> 31);
-    }
-    return rows;
-  }
-
-  private void multiplyTwice(
-      byte[] bytes, int[] offsets, int first, long rows, long[] into, int shift) {
-    for (long left = rows; left != 0; left &= left - 1) {
-      int row = first + Long.numberOfTrailingZeros(left);
+  /** Returns the first string of another length. Every factor is under 2^63. */
+  private int multiply(byte[] bytes, int[] offsets, int from, int to, long[] into, int shift) {
+    int row = from;
+    for (; row < to; row++) {
       int start = offsets[row];
       int end = offsets[row + 1];
-      long a = (Bytes.getLong(bytes, start) & SEVEN_BYTES) + k2;
-      long b = (Bytes.getLong(bytes, (start + end - 7) >>> 1) & SEVEN_BYTES) + k7;
-      long c = (Bytes.getLong(bytes, end - 8) >>> 8) + k;
-      long d = end - start + k3;
-      long low = a * b + c * d;
-      long carry = (((a * b) & (c * d)) | (((a * b) | (c * d)) & ~low)) >>> 63;
-      into[row + shift] = reduce(Math.multiplyHigh(a, b) + Math.multiplyHigh(c, d) + carry, low);
-    }
-  }
-
-  /** Every factor is under 2^63. */
-  private void multiplyFourTimes(
-      byte[] bytes, int[] offsets, int first, long rows, long[] into, int shift) {
-    for (long left = rows; left != 0; left &= left - 1) {
-      int row = first + Long.numberOfTrailingZeros(left);
-      int start = offsets[row];
-      int end = offsets[row + 1];
+      if (((end - start - MIDDLING) | (LONGEST - (end - start))) < 0) {
+        break;
+      }
       long a = (Bytes.getLong(bytes, start) & SEVEN_BYTES) + k2;
       long b = (Bytes.getLong(bytes, (start + end - 7) >>> 1) & SEVEN_BYTES) + k7;
       a = (Bytes.getLong(bytes, end - 22) >>> 8) + reduce(Math.multiplyHigh(a, b), a * b);
@@ -121,6 +91,7 @@ public record Polymur(Hasher64 library, long k, long k2, long k3, long k4, long 
       quarter += (a * b) >>> 2;
       into[row + shift] = reduce(high + ((quarter + 2 - (low >>> 2)) >>> 62), low);
     }
+    return row;
   }
 
   private static long reduce(long high, long low) {

@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.manifest;
 
+import dev.permacode.pipeline.support.Json;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -47,6 +48,12 @@ public record OutputFolder(Location location) {
   /** Whether it lies in some folder's records, where a glob may reach. */
   public static boolean isInRecords(Location path) {
     return path.toString().contains(RECORDS + "/") && ("/" + path).contains("/" + RECORDS + "/");
+  }
+
+  /** Lets a new process write its first entry and manifest sooner. */
+  public static void prepareJson() {
+    Json.prepare(LogEntry.class);
+    Json.prepare(Manifest.Stored.class);
   }
 
   private Location area(String name) {

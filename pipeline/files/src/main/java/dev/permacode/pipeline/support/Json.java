@@ -41,6 +41,12 @@ public final class Json {
 
   private Json() {}
 
+  /** Does now the reflection that storing the type will need. */
+  public static void prepare(Class<?> type) {
+    var _ = MAPPER.writerFor(type);
+    var _ = MAPPER.writerFor(Stored.class);
+  }
+
   public static String of(Object value) {
     return MAPPER.writeValueAsString(value);
   }

@@ -38,18 +38,14 @@ public final class Vectors {
    * Has the process change to the kernels, if it can, soon after it has handled so many strings.
    */
   public static void useAfter(long strings) {
-    KernelSwitch.after(strings, Vectors::useSoon);
-}
-
-public static void useSoon() {
-Runnable change =
+    Runnable change =
         () -> {
           prepare().ifPresent(KernelSwitch::use);
           LOG.log(
               Level.INFO,
               KernelSwitch.current() == null ? "Carrying on without vectors." : "Using vectors.");
         };
-    Thread.ofPlatform().name("vectors").daemon().start(change);
+    KernelSwitch.after(strings, () -> Thread.ofPlatform().name("vectors").daemon().start(change));
   }
 
   static boolean processorHas(String flag) {

@@ -82,15 +82,13 @@ build_once() (
   touch "$lib/ready"
 )
 
-# An archive's caches fit only one build of the JDK and one copy of the jars in $1. Sets name to
-# one for both.
-name_caches() {
-  local runtime=unknown sizes_and_times
+# An archive's caches fit only one build of the JDK and one copy of the jars in $1. This names both.
+caches_name() {
+  local runtime=unknown
   if [[ $(<"$JAVA_HOME/release") =~ JAVA_RUNTIME_VERSION=\"([^\"/]+) ]]; then
     runtime=${BASH_REMATCH[1]}
   fi
-  sizes_and_times=$(stat --printf '%s %Y' "$JAVA_HOME/lib/modules" "$1/permacode-cli.jar") || true
-  name=aot-$runtime-$HOSTTYPE-${sizes_and_times%% *}-${sizes_and_times##* }
+  echo "aot-$runtime-$HOSTTYPE-$(stat --format %s "$JAVA_HOME/lib/modules")-$(stat --format %Y "$1/permacode-cli.jar")"
 }
 
 # Sets caches to the folder of caches for PERMACODE_LIB. Those of a user who may not write to an
@@ -101,7 +99,7 @@ find_caches() {
   local name own
   caches=$PERMACODE_LIB
   if [[ ! -f $PERMACODE_LIB/ready ]]; then
-    name_caches "$PERMACODE_LIB"
+    name=$(caches_name "$PERMACODE_LIB")
     own=${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/permacode/$name
     caches=$PERMACODE_LIB/$name
     if [[ -f $own/${2:-}client.aot || (${1:-} == writable && ! -w $PERMACODE_LIB) ]]; then

@@ -13,7 +13,7 @@ hold_signals() {
   done
   holder=()
   # Before coreutils 8.31 nothing can be blocked. A signal then ends the process at once.
-  if env --ignore-environment "--block-signal=$blocked" 2>/dev/null; then
+  if env "--block-signal=$blocked" true 2>/dev/null; then
     holder=(env "--block-signal=$blocked")
     jvm_flags+=(-Xrs)
   fi

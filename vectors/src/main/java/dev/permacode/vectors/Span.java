@@ -35,12 +35,6 @@ final class Span {
   static final int BASES = 9 * WIDTH;
   static final int GAPS = 10 * WIDTH;
 
-  static final byte[] BUT_LAST = new byte[WIDTH];
-
-  static {
-    Arrays.fill(BUT_LAST, 0, BYTES, (byte) 0xFF);
-  }
-
   final byte[] vectors = new byte[11 * WIDTH];
   final int inText;
   final int inKey;

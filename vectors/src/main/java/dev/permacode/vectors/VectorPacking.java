@@ -7,6 +7,7 @@ import static dev.permacode.vectors.Inlined.loadFlipped;
 import static dev.permacode.vectors.Inlined.lower;
 import static dev.permacode.vectors.Inlined.outside;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.UGT;
 
 import dev.permacode.core.strings.BytePattern;
 import dev.permacode.core.strings.Kernels;
@@ -21,7 +22,7 @@ import jdk.incubator.vector.VectorMask;
 
 /**
  * Packs any shape, by two checks of ranges and two permutations for each {@link Span}. A short
- * plain string is unpacked as one more shape, which spares a branch.
+ * plain string counts as one more shape, which spares a branch.
  */
 final class VectorPacking implements Kernels.Packing {
   private static final int TAGS = 256;
@@ -31,10 +32,11 @@ final class VectorPacking implements Kernels.Packing {
   private static final long[] NOTHING = new long[STEP * LONGS];
   private static final ThreadLocal<long[]> PARTIAL_SLOTS =
       ThreadLocal.withInitial(() -> new long[STEP * LONGS]);
-
+  private static final byte[] BUT_LAST = new byte[WIDTH];
   private static final Span[][] PLAIN = new Span[TAGS][];
 
   static {
+    Arrays.fill(BUT_LAST, 0, Span.BYTES, (byte) 0xFF);
     for (int length = 0; length < SHORT; length++) {
       int[] nibbles = IntStream.range(0, length).map(at -> 2 * at).toArray();
       Kernels.Routes plain = new Kernels.Routes(BytePattern.ofLength(length), nibbles, length);
@@ -49,8 +51,10 @@ final class VectorPacking implements Kernels.Packing {
   private final Span[][] spans = PLAIN.clone();
   private final int[] lengths = new int[TAGS];
   private final int[] keyLengths = new int[TAGS];
+  private final int[] nextToTry = new int[TAGS];
 
-  private final VectorKeys keyMaker;
+  /** By length. The last stands for all longer ones. */
+  private final int[] firstToTry;
 
   private final Span[] ofSlots;
 
@@ -58,15 +62,19 @@ final class VectorPacking implements Kernels.Packing {
   private final Span[] ofEven;
 
   VectorPacking(List<Kernels.Routes> shapes) {
-    keyMaker = new VectorKeys(shapes);
+    int longest = shapes.stream().mapToInt(shape -> shape.pattern().length()).max().orElse(0);
+    firstToTry =
+        IntStream.rangeClosed(0, Math.max(SHORT, longest + 1)).map(Shapes::plainTag).toArray();
     for (int length = 0; length < SHORT; length++) {
       lengths[Shapes.plainTag(length)] = length;
       keyLengths[Shapes.plainTag(length)] = 1 + length;
     }
-    for (int tag = 0; tag < shapes.size(); tag++) {
+    for (int tag = shapes.size() - 1; tag >= 0; tag--) {
       spans[tag] = afterTag(shapes.get(tag));
       lengths[tag] = shapes.get(tag).pattern().length();
       keyLengths[tag] = 1 + shapes.get(tag).packedLength();
+      nextToTry[tag] = firstToTry[lengths[tag]];
+      firstToTry[lengths[tag]] = tag;
     }
     boolean suitsSlots = !shapes.isEmpty() && keyLengths[0] <= Slots.LONGEST_SHORT_KEY;
     ofSlots = suitsSlots ? Span.of(shapes.getFirst(), Slots::placeOfPackedByte) : new Span[0];
@@ -80,7 +88,61 @@ final class VectorPacking implements Kernels.Packing {
 
   @Override
   public void pack(Strings strings, int from, int to, Strings keys) {
-    keyMaker.pack(strings, from, to, keys);
+    keys.reserve(to - from, strings.start(to) - strings.start(from) + 3 * (to - from));
+    for (int row = from; row < to; ) {
+      int stop =
+          packNarrow(
+              strings.bytes(),
+              strings.offsets(),
+              row,
+              to,
+              keys.bytes(),
+              keys.offsets(),
+              keys.count());
+      keys.countAdded(stop - row);
+      if (stop < to) {
+        Shapes.addPlainKey(strings, stop++, keys);
+      }
+      row = stop;
+    }
+  }
+
+  /** Stops at a string whose key is plain and not short, and returns where. */
+  private int packNarrow(
+      byte[] bytes, int[] offsets, int from, int to, byte[] keys, int[] keyOffsets, int firstKey) {
+    ByteVector butLast = load(BUT_LAST, 0);
+    int at = keyOffsets[firstKey];
+    for (int row = from; row < to; row++) {
+      int start = offsets[row];
+      int tag = firstToTry[Math.min(offsets[row + 1] - start, firstToTry.length - 1)];
+      for (int next = 0; tag < FIRST_WIDE_TAG && next < spans[tag].length; ) {
+        Span span = spans[tag][next++];
+        byte[] vectors = span.vectors;
+        ByteVector highs = load(vectors, Span.HIGHS);
+        ByteVector text = load(bytes, start + span.inText);
+        ByteVector first = text.sub(load(vectors, Span.LOWEST));
+        ByteVector other = text.sub(load(vectors, Span.OTHER_LOWEST));
+        VectorMask<Byte> notFirst = first.compare(UGT, load(vectors, Span.MORE));
+        ByteVector values = first.blend(other.add((byte) 10), notFirst).and(butLast);
+        ByteVector key = join(values, load(vectors, Span.LOWS), highs);
+        if (span.sharesKey) {
+          key.or(load(keys, at + span.inKey)).intoArray(keys, at + span.inKey);
+        } else {
+          key.intoArray(keys, at + span.inKey);
+        }
+        if (other.compare(UGT, load(vectors, Span.OTHER_MORE), notFirst).anyTrue()) {
+          tag = nextToTry[tag];
+          next = 0;
+        }
+      }
+      if (tag >= FIRST_WIDE_TAG) {
+        return row;
+      }
+      keys[at] = (byte) tag;
+      at += keyLengths[tag];
+      keyOffsets[firstKey + row - from + 1] = at;
+    }
+    return to;
   }
 
   @Override
@@ -131,7 +193,7 @@ final class VectorPacking implements Kernels.Packing {
     ByteVector otherMore = loadFlipped(vectors, Span.OTHER_MORE);
     ByteVector zero = load(vectors, Span.LOWEST);
     ByteVector otherZero = load(vectors, Span.OTHER_LOWEST).sub((byte) 10);
-    ByteVector butLast = load(Span.BUT_LAST, 0);
+    ByteVector butLast = load(BUT_LAST, 0);
     ByteVector wrong = ByteVector.zero(Inlined.BYTES);
     int length = lengths[0];
     for (int row = 0, from = start + span.inText, at = firstWord;

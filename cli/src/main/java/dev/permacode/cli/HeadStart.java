@@ -30,7 +30,7 @@ import org.xerial.snappy.SnappyError;
  */
 final class HeadStart {
   static final int ROWS = 2048;
-  private static final int ROUNDS = Integer.getInteger("x.rounds", 300);
+  private static final int ROUNDS = 300;
 
   /** One row in so many repeats another. */
   private static final int REPEATS = 5;

@@ -61,4 +61,33 @@ The cache's method profiles work: the compiler's log shows most hot loops going 
 and on four cores a phase's loops wait up to 0.6 s for their turn. A further 0.7 s pass before the first row is read, and Jackson takes 0.08 after the last.
 
 b1b9dd48 prepared the vectors, rehearsed the loops and set Jackson up while the command started. For 31 million rows on four busy cores, two runs each in turns, it took 6.6 and 6.8 s against 5.4 and 6.4,
-and 21 core-seconds against 13 to 16. It was removed. On 32 cores, where most idle at the start, it may gain, and was not timed. Training on compressed pages changed nothing in the log.
+and 21 core-seconds against 13 to 16. It was removed. Training on compressed pages changed nothing in the log.
+
+## One counter and 32 threads
+
+On 32 hyperthreads of Zen 3, a standard hour with `--local` cost its writer 56 core-seconds, against a worker's 15. A profile by tier showed **18 to 23 of them in the quick compiler's code**, 13 to 16 in optimised code,
+5 to 8 in the compilers, 2.5 in the interpreter and 2.4 to 8.7 in page faults. `Partitions.blocksBetween` alone took 1.5 to 2.9, for a few million turns of a trivial loop.
+
+Until a loop is optimised, each turn adds to a counter that all threads share, and that line moves between the cores' caches. So each loop stops the whole process for as long as its compiling takes, one loop after another.
+Four cores had never shown this. And the worst loops were those that the training never made hot, since it had no Snappy, no dictionary pages and few blocks.
+
+The same hour, all of whose strings were known, unchecked, in turns:
+
+| Variant | Seconds | The median's core-seconds |
+|---|---|---|
+| As it was | 3.02, 3.21, 3.23 | 56 |
+| `AOTCompileEagerly` | 4.38, 4.40, 4.53 | 58 |
+| `-Xbatch`, so that threads wait for the compiler | 4.28, 4.42, 4.50 | 49 |
+| 18 compiler threads from the start | 3.44, 3.44, 3.44 | 52 |
+| No compiling of running loops | 8.72, 9.12, 9.22 | 241 |
+| No profiles from the cache | 3.88, 4.05, 4.24 | 84 |
+| The quick compiler alone, which needs no counters | 2.78, 3.03, 3.39 | 54 |
+| No uncommon traps | 2.96, 3.00, 3.36 | 54 |
+| No delay for methods that were cool in training, or for a long queue | 2.82, 2.92, 3.17 | 52 |
+| Preparing the vectors from the first row | 3.13, 3.19, 3.33 | 59 |
+| 2.4 GB of pages touched ahead | 3.00, 3.08, 3.09 | 55 |
+| **A wave rehearsed and Jackson set up, on idle cores** | **2.66, 2.69, 2.69** | **43** |
+| That, the vectors and the pages | 2.77, 2.90, 3.16 | 49 |
+
+So `HeadStart` now rehearses pages, the scans of values and a wave, each on one thread, for a load of 512 MiB or more on 16 cores or more. Those two limits are guesses between the sizes that were timed.
+The training does the same, so that every process has profiles of those loops. No classes that it sets up wait for each other in a circle, by a search of their bytecode, but for two sets of Jackson's that have one way in.

@@ -3,20 +3,18 @@
 **Problem.** Two thirds of the standard hour's processor time were the writer's. A throw-away prototype did that work in 90 ns a row, off the
 heap and with no bounds checks, waves or spilling. The product must keep all of those, and Java 17 for its library.
 
-**Where it stands.** The aim of five times DuckDB's speed is **missed**: at 9947576a it is [3.1 times](../docs/performance.md#the-hour), in one run of eight hours. DuckDB's own took 4.4 to 7.4 s, and against its usual 4.8
-it would be 2.7.
+**Where it stands.** The aims are **missed**. All rows are `bin/bench hourly --build-with-codes --duckdb` on 32 hyperthreads of Zen 3, in turns with DuckDB, with every code checked.
 
-| Miss | Cause |
-|---|---|
-| The hour | 20 core-seconds in the writer and 21 on the nodes, where five times allows 26 in all. The writer's prototype alone takes 14 on this processor |
-| `--local` | 50 core-seconds in a cold writer |
-| A tenth | 0.2 of its 0.47 s are the front, preparing, the commit and flushes |
-| The first load | The writer is done after 8.7 s, where it took 15 at 97747a31 under a profiler. The commit then waited 20.6 s for staging. The nodes wrote 18.8 GB, which is 11 s at `dd`'s rate |
-| Small files | Each output is created and renamed in turn, where DuckDB writes 32. Preparing and writing are 0.5 of 0.94 s |
-| `export` of UUIDs | It flushes about 4.6 GB, at the disk's rate, and DuckDB flushes nothing. Its 300 ns a string, twice those of Zen 5, are not explained |
+| Work | Commit | Seconds | DuckDB's median | Times as fast; by core-seconds | Aim | Cause |
+|---|---|---|---|---|---|---|
+| The standard hour | be073444 | 1.48 (worst 2.67) | 5.21 | 3.5; 3.5 | 5 | Five times is 1.04 s. Its 35 core-seconds would take 1.09 if no core ever idled, and the writer's are within a sixth of its prototype's |
+| The mixed hour | f6058d8b | 2.27, 1.67, 1.83, 1.78, 1.83 | 6.91 | 3.78; 3.2, with 47.8 | 4 | [No stage of it](#mixed-ids) is over a sixth of the writer's time |
+| Its first load | f6058d8b | 44.3 | 38.8 | 0.88 | 1.5 | See [the first load](first-load.md) |
+| URLs, `--scale 0.1` | f6058d8b | 1.93 (worst 2.02) | 4.63 | 2.4; 1.29 | 2 | Met by the clock alone |
+| A tenth | f6058d8b | 0.412 (worst 0.934) | 0.737 | 1.79; 1.87 | 4 | [Four times is 0.18 s, and the fixed costs take 0.15](#a-tenth) |
+| Its first load | f6058d8b | 3.5 | 1.24 | 0.35 | | Four processes compile at once |
 
-**Not measured against DuckDB,** for lack of time: the mixed hour, URLs, 20,000 files, DuckDB's text plan for the other inputs, and this commit in turns with 0.4.0. At 97747a31 the mixed hour took 1.9 to 2.0 s
-against 100 million strings, unchecked. The only second size was `inputs --scale 0.025 --files 8` on four busy cores: 0.7 times DuckDB's speed for small files, and 1.2 to 2.2 for the rest.
+`--local` is in [the cold JVM's journal](start-up.md#one-counter-and-32-threads), and small files, text and `export` are in [that of other inputs](other-inputs.md).
 
 Earlier, on 32 hyperthreads of Zen 3:
 
@@ -44,6 +42,10 @@ so its column is those shares of its 13.8 core-seconds on this machine. The roof
 | Row order, output | 2.8 | 1.7 | 2.7 | 0.17 | |
 | Sockets, collector, compilers, small parts | 4.5 | 2.9 | 0.1 | | The prototype has no sockets, and no heap |
 | **All** | **21.8** | **18.5** | **13.8** | 1.3 | |
+
+At 8c44df7b's writer, a fifth load of one hour took **15.3 core-seconds** there, 1.1 times the prototype: 11.2 in compiled code, 2.3 in copies and checksums, 1.4 in the kernel and 0.4 compiling or not yet compiled.
+Snappy took about 4 of them. Reading took 0.34 to 0.36 s, cutting and looking up known strings 0.38 to 0.41, and writing 0.15 to 0.17. So the counting of instructions below did gain on Zen 3, where a busy host had hidden it.
+That profile was attached late, so it can't tell inlined stages apart, and has no column.
 
 ### On Zen 5, with each width
 
@@ -87,7 +89,7 @@ taken too far. C2 has 13 registers, and one call or a few more live values make 
 
 **On 32 threads of Zen 3 little of this has shown.** At d13c1d94 eight checked hours took 1.59 to 2.07 s, and the writer 17.5 to 22.1 core-seconds, with 0.40 s of reading. `--local` took
 4.25 to 6.81 s and 60 core-seconds, just after a restart. That host was busy, the worker ran at a low priority, and no earlier build ran beside it. So either the host hid the gain, or there
-the memory is the limit: a thread's pages, batch and open blocks take 3.6 MB, and its share of the third cache is about 2. Timing fa284aab in turns with this would tell, and comes first.
+the memory is the limit: a thread's pages, batch and open blocks take 3.6 MB, and its share of the third cache is about 2. A later profile on a quiet host, under "Stages", points to the first.
 
 **Sending while reading was not built.** Half of the hour has 24.2 million distinct strings, and the whole 42.5, so two waves give the nodes 14% more to search. On one machine reading
 already fills every core, so nothing would overlap. On 250, a writer's share is 0.04 core-seconds of reading.
@@ -171,6 +173,37 @@ Each change's own effect, from single profiles or warm runs on four busy cores o
 - `System.arraycopy` of a short value waited for memory although the value was fetched, presumably since it loads a whole vector.
 - Creating and renaming are serial within a folder, about 25 µs each. Threads now wait for their turn in Java, where in the kernel they spun.
 
+## Mixed ids
+
+Nanoseconds a row in a warm worker, from three profiles of a tenth of the mixed hour on three busy cores of a Xeon (family 6, model 207). The old build ran first, and then the new, twice over.
+
+| Stage | AVX2 | AVX-512 |
+|---|---|---|
+| Snappy | 34 to 46 | 32 to 34 |
+| Hash | 18 to 26 | 12 to 15 |
+| Packing, a row at a time | 27, 29, 40 | 18, 18, 19 |
+| Packing, a shape at a time (@PACK@, removed) | 21, 22, 25 | 18, 18, 18 |
+| Cutting | 37 to 54 | 35 to 41 |
+| **All** | 216 to 289 | 188 to 210 |
+
+The guess was that wrong guesses of each row's shape cost most of the packing. But sorting the rows and copying their keys cost half of what is left. With AVX2 the gain is 6 ns, or 1% of the
+hour's core-seconds, for 135 more lines. A loop of the hash for each range of lengths (@HASH@) gained nothing.
+
+## A tenth
+
+Twelve hours in a row on 32 hyperthreads of Zen 3, a second apart and unchecked. The last four were profiled. Times are in milliseconds.
+
+| Hours | Wall | Outside the worker | Prepare, begin | Read | Join | Commit | Codes | Write | Core-seconds: worker; nodes |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 888 | 51 | 65 | 283 | 377 | 39 | 37 | 42 | 8.9; 9.2 |
+| 2 to 7 | 472 to 607 | 40 to 49 | 28 to 42 | 65 to 101 | 194 to 308 | 30 to 67 | 35 to 58 | 26 to 40 | 1.9 to 2.7; 5.2 to 8.9 |
+| 8 to 12 | 324 to 456 | 37 to 44 | 29 to 38 | 64 to 92 | 116 to 153 | 30 to 84 | 19 to 34 | 25 to 40 | 1.9 to 2.3; 2.8 to 3.9 |
+
+The worker is warm by its second hour, and the nodes only by their eighth. Then the launcher and front, preparing, the commit, fetching codes and the flushed output take 0.15 s, in many steps of a few
+milliseconds: one load flushes about 15 times in a row. Its 4.7 core-seconds would take another 0.15.
+
+Starting three fewer processes in the launcher (@PROC@, removed) took a command from 66.5, 62.0, 64.5 and 61.8 ms to 68.0, 61.5, 60.0 and 58.9, which are medians of 40 in turns. It made the script obscure.
+
 ## What the worker made needless
 
 Commands with `--local`, in turns, on busy cores whose speed flipped by a factor of two. Seconds, and then core-seconds.
@@ -194,7 +227,7 @@ tenth of an hour, and they now start each other (e007addc). The front's JVM [now
 
 ## What is left
 
-- A worker's first two hours cost 44 and 27 core-seconds, and `--local` is always a first. That is compiling, plain code and fresh memory.
+- A worker's first two hours cost 44 and 27 core-seconds, and `--local` is always a first. That is compiling, plain code and fresh memory. A worker has no [head start](start-up.md#one-counter-and-32-threads), which might spare its first load half a second.
 - No string is sent until all are read. On one machine the cores are busy meanwhile, but on many the nodes idle.
 - `SpellingScan` and `Twins` each pass over every row. Long keys are copied five times, and miss the cache twice.
 - Ids of mixed lengths take the library's hash and a general packing loop: 26 ns a row for integers, and 41 for the mixed hour, against 10 for UUIDs.

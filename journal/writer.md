@@ -7,8 +7,8 @@ heap and with no bounds checks, waves or spilling. The product must keep all of 
 
 | Work | Commit | Seconds | DuckDB's median | Times as fast; by core-seconds | Aim | Cause |
 |---|---|---|---|---|---|---|
-| The standard hour | be073444 | 1.48 (worst 2.67) | 5.21 | 3.5; 3.5 | 5 | Five times is 1.04 s. Its 35 core-seconds would take 1.09 if no core ever idled, and the writer's are within a sixth of its prototype's |
-| The mixed hour | f6058d8b | 2.27, 1.67, 1.83, 1.78, 1.83 | 6.91 | 3.78; 3.2, with 47.8 | 4 | [No stage of it](#mixed-ids) is over a sixth of the writer's time |
+| The standard hour | be073444 | 1.48 (worst 2.67) | 5.21 | 3.5; 3.5 | 5 | Five times is 1.04 s. Its 35 core-seconds would take 1.09 if no core ever idled, and the writer's 15 to 17 are near its prototype's 14 |
+| The mixed hour | f6058d8b | 2.27, 1.67, 1.83, 1.78, 1.83 | 6.91 | 3.78; 3.2, with 47.8 | 4 | [No stage of it](#mixed-ids) is over a fifth of the writer's time |
 | Its first load | f6058d8b | 44.3 | 38.8 | 0.88 | 1.5 | See [the first load](first-load.md) |
 | URLs, `--scale 0.1` | f6058d8b | 1.93 (worst 2.02) | 4.63 | 2.4; 1.29 | 2 | Met by the clock alone |
 | A tenth | f6058d8b | 0.412 (worst 0.934) | 0.737 | 1.79; 1.87 | 4 | [Four times is 0.18 s, and the fixed costs take 0.15](#a-tenth) |
@@ -186,7 +186,7 @@ Nanoseconds a row in a warm worker, from three profiles of a tenth of the mixed 
 | Cutting | 37 to 54 | 35 to 41 |
 | **All** | 216 to 289 | 188 to 210 |
 
-The guess was that wrong guesses of each row's shape cost most of the packing. But sorting the rows and copying their keys cost half of what is left. With AVX2 the gain is 6 ns, or 1% of the
+The guess was that wrong guesses of each row's shape cost most of the packing. But sorting the rows and copying their keys cost about half of what is left. With AVX2 the gain is 6 ns, or 1% of the
 hour's core-seconds, for 135 more lines. A loop of the hash for each range of lengths (@HASH@) gained nothing.
 
 ## A tenth

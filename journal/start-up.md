@@ -91,3 +91,21 @@ The same hour, all of whose strings were known, unchecked, in turns:
 
 So `HeadStart` now rehearses pages, the scans of values and a wave, each on one thread, for a load of 512 MiB or more on 16 cores or more. Those two limits are guesses between the sizes that were timed.
 The training does the same, so that every process has profiles of those loops. No classes that it sets up wait for each other in a circle, by a search of their bytecode, but for two sets of Jackson's that have one way in.
+
+Fresh hours against 100 million strings then took turns on that kind of machine, with every code checked (`bin/bench hourly --dictionary 100000000 --load-arg=--local`). c6350fba is the old build.
+
+| Variant | Seconds | The writer's core-seconds | Medians of prepare; read; join; codes; write |
+|---|---|---|---|
+| Old | 4.16, 3.63, 4.12 | 64, 56, 62 | 0.34; 1.13; 1.14; 0.28; 0.59 |
+| The rehearsal in training alone | 5.08†, 3.40, 3.76 | 55, 50, 55 | 0.28; 0.93; 1.22; 0.23; 0.47 |
+| **And in the load (kept)** | **5.95†, 3.30, 3.61** | **42, 42, 46** | 0.42; 0.71; 1.00; 0.20; 0.37 |
+| And no delay for methods that were cool in training | 6.32†, 3.31, 3.64 | 42, 40, 45 | 0.43; 0.74; 1.03; 0.19; 0.37 |
+| And no uncommon traps, which the vectors can't bear | 3.13, 3.51, 3.38 | 39, 45, 42 | 0.47; 0.78; 1.04; 0.18; 0.36 |
+
+† Three hours in a row spent 1.9 to 2.5 s writing their codes, with the usual core-seconds, so presumably they waited for the disk.
+
+It saves nearly a third of the writer's work, and 0.3 and 0.5 s in the two rounds with no such wait. Preparing is 0.1 s slower, probably since the compilers are busy. **The aim of 2.5 times DuckDB's speed, or 2.1 s, is missed.**
+About 0.9 s go before the first row and after the last, and the rest takes 2.3 s where a warm worker's takes 1.3: its code is plain, its memory fresh, and some is still being compiled.
+
+The training reaches workers too. In two runs each of a tenth, in turns and checked, a worker's first hour took 0.77 and 0.70 s, against 0.99 and 0.95. The next three took 0.36 to 0.56, against 0.42 to 0.53.
+With no delay for cool methods in any process they took 0.40 to 0.55, so that is not why [nodes warm up slowly](writer.md#a-tenth). A third run, and a profile of those nodes, did not fit in the time.

@@ -182,12 +182,12 @@ Nanoseconds a row in a warm worker, from three profiles of a tenth of the mixed 
 | Snappy | 34 to 46 | 32 to 34 |
 | Hash | 18 to 26 | 12 to 15 |
 | Packing, a row at a time | 27, 29, 40 | 18, 18, 19 |
-| Packing, a shape at a time (@PACK@, removed) | 21, 22, 25 | 18, 18, 18 |
+| Packing, a shape at a time (e7e9412c, removed) | 21, 22, 25 | 18, 18, 18 |
 | Cutting | 37 to 54 | 35 to 41 |
 | **All** | 216 to 289 | 188 to 210 |
 
 The guess was that wrong guesses of each row's shape cost most of the packing. But sorting the rows and copying their keys cost about half of what is left. With AVX2 the gain is 6 ns, or 1% of the
-hour's core-seconds, for 135 more lines. A loop of the hash for each range of lengths (@HASH@) gained nothing.
+hour's core-seconds, for 135 more lines. A loop of the hash for each range of lengths (653d9efd) gained nothing.
 
 ## A tenth
 
@@ -202,7 +202,7 @@ Twelve hours in a row on 32 hyperthreads of Zen 3, a second apart and unchecked.
 The worker is warm by its second hour, and the nodes only by their eighth. Then the launcher and front, preparing, the commit, fetching codes and the flushed output take 0.15 s, in many steps of a few
 milliseconds: one load flushes about 15 times in a row. Its 4.7 core-seconds would take another 0.15.
 
-Starting three fewer processes in the launcher (@PROC@, removed) took a command from 66.5, 62.0, 64.5 and 61.8 ms to 68.0, 61.5, 60.0 and 58.9, which are medians of 40 in turns. It made the script obscure.
+Starting three fewer processes in the launcher (7d59bc09, removed) took a command from 66.5, 62.0, 64.5 and 61.8 ms to 68.0, 61.5, 60.0 and 58.9, which are medians of 40 in turns. It made the script obscure.
 
 ## What the worker made needless
 

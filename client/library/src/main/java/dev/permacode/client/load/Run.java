@@ -146,6 +146,7 @@ public final class Run {
     if (!load.lineage().contains(base)) {
       throw base.notInThisHistory();
     }
+    router.grid.expectLightWork();
     return (load.includes(id) && !wantCodes)
         || !waves.visitPieces(pieces -> lacksCodes(pieces, load));
   }

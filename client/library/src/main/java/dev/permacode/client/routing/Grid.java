@@ -2,7 +2,6 @@ package dev.permacode.client.routing;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
@@ -45,6 +44,7 @@ public final class Grid {
   private final ServerChoice choice;
   private final Liveness liveness;
   private final Set<Integer> failedRelays = ConcurrentHashMap.newKeySet();
+  private final boolean isCrowded;
   private volatile boolean worthwhile;
 
   /** For one of {@code writers} that send at about the same time. */
@@ -57,11 +57,16 @@ public final class Grid {
     this.liveness = liveness;
     this.width = Tree.widthFor(nodes, 1);
     this.row = writer % width;
-    Transport transport = shardMap.context.transport();
+    this.isCrowded = writers >= fanOut && nodes > fanOut * MOST_GROUPS;
     this.worthwhile =
-        writers >= fanOut
-            && nodes
-                > fanOut * (transport.keepsConnections() ? MOST_GROUPS_IF_CONNECTED : MOST_GROUPS);
+        isCrowded
+            && (!shardMap.context.transport().keepsConnections()
+                || nodes > fanOut * MOST_GROUPS_IF_CONNECTED);
+  }
+
+  /** From now on requests cost less than their messages do, even on connections that are open. */
+  public void expectLightWork() {
+    worthwhile = isCrowded;
   }
 
   /** Whether to send work of this size through the grid. Once the answer is no, it stays no. */

@@ -125,6 +125,20 @@ class LargeClusterTest implements Transport {
   }
 
   @Test
+  void yetTheyFetchFewCodesThroughRelays() {
+    keepsConnections = true;
+    Grid grid = Router.forPart(shardMap(4), 0, NODES).grid;
+    Grid alone = Router.forBulk(shardMap(4)).grid;
+
+    grid.expectLightWork();
+    alone.expectLightWork();
+
+    assertThat(grid.takes(1)).isTrue();
+    assertThat(grid.takes(1L << 30)).isFalse();
+    assertThat(alone.takes(1)).isFalse();
+  }
+
+  @Test
   void verifyFollowsAReplicaThatHasMoved() {
     ShardMap before = shardMap();
     int[] moved = holders.clone();

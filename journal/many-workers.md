@@ -124,3 +124,18 @@ or with a processor half as fast. They are other machines in each hour, so passi
 
 8. Fetching codes is a million segments for a tenth of the bytes. Is it quicker through relays, with an eighth of the messages?
 9. On two cores, is the hour shorter if the compiler yields to it? Both are timed in turns, hour by hour, in one cluster.
+
+These were other machines again. The way followed the hour's number, and in even hours the optimising compiler's threads were at nice 19. Hours 1 to 3, each way's first, took 3.24 s (codes), 2.58 (both) and 2.12 (direct).
+Every code was checked through hour 9. The machines were given up before the later checks had ended.
+
+| Hours 4 to 30 | Seconds | Median | The slowest worker's fetching of codes | Million segments | Mean with the usual compiler; a yielding one |
+|---|---|---|---|---|---|
+| Both directly | 1.83, 1.94, 1.98, 1.79, 2.04, 2.21, 1.84, 1.77, 1.95 | 1.94 | 0.35 | 5.7 | 1.93; 1.93 |
+| **Codes through relays** | 1.76, 1.98, 1.72, 1.80, 1.65, 1.87, 1.60, 1.63, 1.49 | 1.72 | 0.20 | 4.9 | 1.82; 1.64 |
+| Strings and codes through relays | 2.18, 1.91, 2.47, 2.24, 2.48, 1.92, 1.97, 1.76, 1.95 | 1.97 | 0.21 | 6.0 | 2.21; 1.96 |
+
+**8. Codes now go through relays,** which gained 0.2 s by itself. Their requests cost less than their messages do, and all writers ask at the same moment. Strings still go directly: their bytes would travel twice, through the slowest machines.
+Nodes and workers used about as much either way, so the gain is in the network's share.
+
+**9. A yielding compiler** gained 0.14 s on average, which is about twice the error, and nothing in one way of three. It was not built. A process without privileges can't take its priority back, so a long load on full cores would
+run unoptimised code, and that was not timed. It is the next thing to try, from the moment that the compiler has had its first few seconds.

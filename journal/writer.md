@@ -14,7 +14,7 @@ heap and with no bounds checks, waves or spilling. The product must keep all of 
 | A tenth | f6058d8b | 0.412 (worst 0.934) | 0.737 | 1.79; 1.87 | 4 | [Four times is 0.18 s, and the fixed costs take 0.15](#a-tenth) |
 | Its first load | f6058d8b | 3.5 | 1.24 | 0.35 | | Four processes compile at once |
 
-`--local` is in [the cold JVM's journal](start-up.md#one-counter-and-32-threads), and small files, text and `export` are in [that of other inputs](other-inputs.md).
+The standard hour spent 0.37 s reading, 0.76 joining and staging, 0.07 fetching codes and 0.14 writing them. `--local` is in [the cold JVM's journal](start-up.md#one-counter-and-32-threads), and small files, text and `export` are in [that of other inputs](other-inputs.md).
 
 Earlier, on 32 hyperthreads of Zen 3:
 

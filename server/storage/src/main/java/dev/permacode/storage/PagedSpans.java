@@ -8,14 +8,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The spans of a slab that has very many, as after a week of small loads. They stay in its pages,
- * at about 4 bytes each, and only each group's first is on the heap (R12). A group is its first
- * ordinal and its lengths (varints), and then for each later span the codes that it skips, plus 1
- * ({@link PackedCodes}).
+ * The spans of a slab that has very many, or short ones, as after small loads. They stay in its
+ * pages, at about 4 bytes each, and only each group's first is on the heap (R12). A group is its
+ * first ordinal and its lengths (varints), and then for each later span the codes that it skips,
+ * plus 1 ({@link PackedCodes}).
  */
 final class PagedSpans implements Segments {
-  /** Up to so many are all kept on the heap, where they are quicker. */
-  static final int MOST_UNPAGED = 4096;
+  /** Up to so many long ones are all kept on the heap, which spares a lookup one read. */
+  private static final int MOST_UNPAGED = 4096;
+
+  /** With fewer strings, a span's two copies on the heap weigh over a twentieth of their UUIDs. */
+  private static final int LONG_SPAN = 64;
 
   private static final int PER_GROUP = 32;
 
@@ -39,6 +42,10 @@ final class PagedSpans implements Segments {
     this.slab = slab;
     this.firsts = firsts;
     this.groups = groups;
+  }
+
+  static boolean areFor(int spans, int strings) {
+    return spans > Math.clamp(strings / LONG_SPAN, PER_GROUP, MOST_UNPAGED);
   }
 
   static Spans firstsOf(Spans all) {

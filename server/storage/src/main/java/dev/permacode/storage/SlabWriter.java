@@ -117,7 +117,7 @@ final class SlabWriter {
   /** Enters the slab in the file only if the check, which may read it, doesn't throw. */
   Slab finish(SlabHeader.Origin origin, Spans spans, Consumer<Slab> check) {
     flushStrings();
-    boolean paged = spans.count() > PagedSpans.MOST_UNPAGED;
+    boolean paged = PagedSpans.areFor(spans.count(), written);
     PagedSpans.Groups groups =
         paged ? PagedSpans.write(spans, length, this::write) : PagedSpans.Groups.NONE;
     long contentsOffset = length;

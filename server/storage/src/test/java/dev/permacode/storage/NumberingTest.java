@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NumberingTest {
   private static final long FIRST_CODE = 4_294_967_000L;
@@ -92,11 +93,24 @@ class NumberingTest {
     }
   }
 
-  @Test
-  void aSlabWithPagedSpansIsRepairedIndexedAndRewritten() {
+  @ParameterizedTest
+  @CsvSource({
+    "32,32,false",
+    "33,33,true",
+    "4000,8000,true",
+    "4096,400000,false",
+    "4097,400000,true"
+  })
+  void spansLeaveTheHeapIfTheyAreShortOrVeryMany(int spans, int strings, boolean paged) {
+    assertThat(PagedSpans.areFor(spans, strings)).isEqualTo(paged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {33, 64, 4106})
+  void aSlabWithPagedSpansIsRepairedIndexedAndRewritten(int versions) {
     Reference reference = new Reference(1, 64, 1);
     TestReplica source = new TestReplica(reference, 1);
-    for (int version = 0; version < PagedSpans.MOST_UNPAGED + 10; version++) {
+    for (int version = 0; version < versions; version++) {
       TestReplica.load(List.of("id-" + version), source);
       if (version % 64 == 63) {
         source.tidy();
@@ -111,7 +125,8 @@ class NumberingTest {
     assertThat(chain.links().getFirst().numbering()).isInstanceOf(PagedSpans.class);
     assertThat(copy.holdings.checks().verify(chain, reference.head().size()))
         .isEqualTo(reference.head().size());
-    copy.assertAnswers(reference.head(), 0, List.of("id-0", "id-128", "id-4100", "never"));
+    copy.assertAnswers(
+        reference.head(), 0, List.of("id-0", "id-31", "id-32", "id-128", "id-4100", "never"));
   }
 
   @Test

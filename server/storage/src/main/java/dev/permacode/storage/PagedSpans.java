@@ -20,7 +20,7 @@ final class PagedSpans implements Segments {
   /** With fewer strings, a span's two copies on the heap weigh over a twentieth of their UUIDs. */
   private static final int LONG_SPAN = 64;
 
-  private static final int PER_GROUP = 32;
+  private static final int PER_GROUP = 64;
 
   /**
    * Where the groups are. A slab whose spans are not paged has none.
@@ -29,6 +29,11 @@ final class PagedSpans implements Segments {
    */
   record Groups(int spans, long[] offsets) {
     static final Groups NONE = new Groups(0, new long[0]);
+
+    /** In each but the last. Earlier slabs have 32, so it is worked out. */
+    int spansEach() {
+      return Integer.highestOneBit(2 * Math.ceilDiv(spans, offsets.length - 1) - 1);
+    }
   }
 
   private record Group(int number, Spans spans) {}
@@ -87,7 +92,9 @@ final class PagedSpans implements Segments {
       group = new Group(number, read(number, first.code()));
       lastRead = group;
     }
-    if (!group.spans.get(0).equals(first)) {
+    int each = groups.spansEach();
+    if (!group.spans.get(0).equals(first)
+        || group.spans.count() != Math.min(each, groups.spans - number * each)) {
       throw new Changed();
     }
     return group.spans;
@@ -142,13 +149,14 @@ final class PagedSpans implements Segments {
 
   @Override
   public Span get(int span) {
-    return group(span / PER_GROUP).get(span % PER_GROUP);
+    int each = groups.spansEach();
+    return group(span / each).get(span % each);
   }
 
   @Override
   public int spanOf(int ordinal) {
     int number = groupOfOrdinal(ordinal);
-    return number * PER_GROUP + group(number).spanOf(ordinal);
+    return number * groups.spansEach() + group(number).spanOf(ordinal);
   }
 
   @Override

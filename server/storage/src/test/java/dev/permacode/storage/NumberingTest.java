@@ -61,7 +61,7 @@ class NumberingTest {
       Slab slab =
           new SlabWriter(pack, 0).finish(new SlabHeader.Merged(0, 0, spec.emptyHead(), 0, 0), all);
       assertThat(slab.header().length()).isLessThan(5L * all.count());
-      assertThat(slab.open().contents().spans().count()).isLessThan(all.count() / 30);
+      assertThat(slab.open().contents().spans().count()).isLessThan(all.count() / 60);
       Segments paged = slab.open().segments();
       assertThat(List.of(paged.firstCode(), paged.lastCode()))
           .containsExactly(FIRST_CODE, all.lastCode());
@@ -82,7 +82,7 @@ class NumberingTest {
                   paged.ordinalOf(near) == all.ordinalOf(near)
                       && paged.endThrough(near) == all.endThrough(near));
       assertThat(paged.endThrough(FIRST_CODE - 1)).isZero();
-      int inSecondGroup = all.get(40).ordinal();
+      int inSecondGroup = all.get(70).ordinal();
       long[] offsets = slab.open().contents().spanGroups().offsets();
       for (int bit = 0; bit < 3 * Long.SIZE; bit++) {
         assertThat(paged.lastCode()).isEqualTo(all.lastCode());
@@ -95,8 +95,8 @@ class NumberingTest {
 
   @ParameterizedTest
   @CsvSource({
-    "32,32,false",
-    "33,33,true",
+    "64,64,false",
+    "65,65,true",
     "4000,8000,true",
     "4096,400000,false",
     "4097,400000,true"
@@ -106,7 +106,17 @@ class NumberingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {33, 64, 4106})
+  @CsvSource({"32,4097", "64,65"})
+  void aStoredSlabsGroupSizeFollowsFromItsCounts(int each, int fewestSpans) {
+    assertThat(IntStream.range(fewestSpans, 10_000))
+        .allMatch(
+            spans ->
+                new PagedSpans.Groups(spans, new long[Math.ceilDiv(spans, each) + 1]).spansEach()
+                    == each);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {65, 128, 4106})
   void aSlabWithPagedSpansIsRepairedIndexedAndRewritten(int versions) {
     Reference reference = new Reference(1, 64, 1);
     TestReplica source = new TestReplica(reference, 1);
@@ -126,7 +136,7 @@ class NumberingTest {
     assertThat(copy.holdings.checks().verify(chain, reference.head().size()))
         .isEqualTo(reference.head().size());
     copy.assertAnswers(
-        reference.head(), 0, List.of("id-0", "id-31", "id-32", "id-128", "id-4100", "never"));
+        reference.head(), 0, List.of("id-0", "id-63", "id-64", "id-128", "id-4100", "never"));
   }
 
   @Test

@@ -28,6 +28,9 @@ class ArchitectureTest {
           "SystemScheduler",
           "InOrder",
           "BusyThreads",
+          "LowThread",
+          "ReadsFirst",
+          "ProcessorShare",
           "LocalDisk",
           "DirectDisk",
           "Headroom",
@@ -57,7 +60,7 @@ class ArchitectureTest {
           | java\\..*Random\\..* | .*\\.(random|randomUUID|shuffle)
           | java\\.io\\.(File|FileInputStream|FileOutputStream|RandomAccessFile)\\..*
           | java\\.nio\\.(file\\.Files|channels)\\..* | java\\.net\\..* | dev\\.permacode\\.net\\..*
-          | dev\\.permacode\\..*\\.(SystemScheduler|LocalDisk|DirectDisk|FirstFormat)\\..*
+          | dev\\.permacode\\..*\\.(SystemScheduler|ReadsFirst|ProcessorShare|LocalDisk|DirectDisk|FirstFormat)\\..*
           """,
           Pattern.COMMENTS);
 

@@ -124,6 +124,13 @@ public record Cluster(
     return used;
   }
 
+  /** Gives the worker's session the least share of the cores, as its service has. */
+  public void lowerWorker() throws IOException {
+    for (ProcessHandle worker : worker()) {
+      Files.writeString(Path.of("/proc/" + worker.pid() + "/autogroup"), "19");
+    }
+  }
+
   /** Those that do the commands' work. */
   List<ProcessHandle> worker() throws IOException {
     List<ProcessHandle> all = new ArrayList<>(process("worker"));

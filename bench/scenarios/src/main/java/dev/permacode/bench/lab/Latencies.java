@@ -19,6 +19,10 @@ public final class Latencies {
     millis.add(callMillis);
   }
 
+  public void addAll(Latencies others) {
+    millis.addAll(others.millis);
+  }
+
   public Figures figures() {
     double[] sorted = millis.stream().mapToDouble(Double::doubleValue).sorted().toArray();
     if (sorted.length == 0) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -45,6 +46,11 @@ public final class Reads extends Scenario {
   @Option(names = "--hours", description = "Loads to read through. Default: 3.")
   private int hours = 3;
 
+  @Option(
+      names = "--idle-worker",
+      description = "Then as many again, with the worker at the least priority, as it is deployed.")
+  private boolean idleWorker;
+
   @Override
   String run(Lab lab, Report report) throws IOException {
     List<Permacode> open = new ArrayList<>();
@@ -58,11 +64,16 @@ public final class Reads extends Scenario {
       for (int client = 0; client < clients; client++) {
         readers.add(new PinnedReader(lab, snapshots.get(client % connections), client));
       }
-      report.add("encode, warming up", flatOut(lab, readers, true, seconds / 2));
-      Figures encode = report.add("encode", flatOut(lab, readers, true, seconds));
-      report.add("decode, warming up", flatOut(lab, readers, false, seconds / 2));
-      Figures decode = report.add("decode", flatOut(lab, readers, false, seconds));
+      report.add("encode, warming up", flatOut(lab, readers, Reads::encoding, seconds / 2));
+      Figures encode = report.add("encode", flatOut(lab, readers, Reads::encoding, seconds));
+      report.add("decode, warming up", flatOut(lab, readers, Reads::decoding, seconds / 2));
+      Figures decode = report.add("decode", flatOut(lab, readers, Reads::decoding, seconds));
+      report.add("making the keys alone", flatOut(lab, readers, Reads::keysAlone, seconds / 5));
       Figures duringLoads = report.add("during loads", duringLoads(lab, report, readers));
+      if (idleWorker) {
+        lab.cluster().lowerWorker();
+        report.add("with an idle worker", duringLoads(lab, report, readers));
+      }
       return "encode %s and decode %s million keys/s; p99 %s ms during loads"
           .formatted(
               show(encode.get(THROUGHPUT)),
@@ -73,7 +84,24 @@ public final class Reads extends Scenario {
     }
   }
 
-  private Figures flatOut(Lab lab, List<PinnedReader> readers, boolean encode, double duration)
+  private static Runnable encoding(PinnedReader reader) {
+    return reader.prepare(true);
+  }
+
+  private static Runnable decoding(PinnedReader reader) {
+    return reader.prepare(false);
+  }
+
+  private static Runnable keysAlone(PinnedReader reader) {
+    var _ = reader.prepare(true);
+    return () -> {};
+  }
+
+  private Figures flatOut(
+      Lab lab,
+      List<PinnedReader> readers,
+      Function<PinnedReader, Runnable> prepare,
+      double duration)
       throws IOException {
     Latencies latencies = new Latencies();
     Figures cost =
@@ -84,7 +112,7 @@ public final class Reads extends Scenario {
                       clients,
                       client -> {
                         while (Meter.secondsSince(begin) < duration) {
-                          Runnable call = readers.get(client).prepare(encode);
+                          Runnable call = prepare.apply(readers.get(client));
                           long start = System.nanoTime();
                           call.run();
                           latencies.addSince(start);
@@ -108,10 +136,15 @@ public final class Reads extends Scenario {
       Input input = lab.writeNextHour();
       // Or the readers would be stopped to collect what the generator and the checker left.
       System.gc();
+      Latencies calls = new Latencies();
+      Latencies wakings = new Latencies();
       Measured<JsonNode> load =
-          lab.measure(() -> lab.loadBeside(input, loaded -> steady(readers, loaded, latencies)));
+          lab.measure(
+              () -> lab.loadBeside(input, loaded -> steady(readers, loaded, wakings, calls)));
       lab.check(input, load.result());
       report.add("hour " + hour, lab.describe(load));
+      report.add("its reads", calls.figures().with("waking_p99_ms", wakings.figures().get(P99)));
+      latencies.addAll(calls);
       lab.clearScratch();
     }
     return latencies.figures();
@@ -119,9 +152,11 @@ public final class Reads extends Scenario {
 
   /**
    * Encodes and decodes by turns, on a timetable that no slow answer changes. Calls that were due
-   * during the load are all made, even if the readers have fallen behind.
+   * during the load are all made, even if the readers have fallen behind. A call's time includes
+   * that of waking its thread, which no server could spare it.
    */
-  private void steady(List<PinnedReader> readers, BooleanSupplier loaded, Latencies latencies) {
+  private void steady(
+      List<PinnedReader> readers, BooleanSupplier loaded, Latencies wakings, Latencies calls) {
     AtomicLong tickets = new AtomicLong();
     AtomicLong end = new AtomicLong(Long.MAX_VALUE);
     long begin = System.nanoTime();
@@ -139,8 +174,9 @@ public final class Reads extends Scenario {
             if (due >= end.get()) {
               return;
             }
+            wakings.addSince(due);
             call.run();
-            latencies.addSince(due);
+            calls.addSince(due);
           }
         });
   }

@@ -33,6 +33,16 @@ public interface Scheduler {
   /** Starts a task, which may block. */
   void execute(Runnable task);
 
+  /** The same for a brief one that a person waits for. */
+  default void executeUrgent(Runnable task) {
+    execute(task);
+  }
+
+  /** The same for one that may give way to those. Not for repairs, which must outpace loads. */
+  default void executeBulk(Runnable task) {
+    execute(task);
+  }
+
   /** Waits until the future is done, in any way, or the time is up. Returns whether it is done. */
   boolean await(CompletableFuture<?> future, Duration timeout);
 

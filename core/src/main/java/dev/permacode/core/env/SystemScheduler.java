@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * The real clock and real threads. They are platform threads because the kernel preempts them: a
  * small request is not stuck behind a long join, or behind a page fault.
  */
-public final class SystemScheduler implements Scheduler {
+public class SystemScheduler implements Scheduler {
   private static final int TRIES_FOR_A_THREAD = 100;
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
@@ -47,12 +47,12 @@ public final class SystemScheduler implements Scheduler {
     this.threads = threads;
   }
 
-  static Executor poolOf(ThreadFactory factory) {
+  protected static Executor poolOf(ThreadFactory factory) {
     return new ThreadPoolExecutor(
         0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), factory);
   }
 
-  private static Thread daemon(Runnable task) {
+  protected static Thread daemon(Runnable task) {
     Thread thread = new Thread(task, "permacode-worker");
     thread.setDaemon(true);
     return thread;
@@ -78,12 +78,24 @@ public final class SystemScheduler implements Scheduler {
     return parallelism;
   }
 
+  @Override
+  public void execute(Runnable task) {
+    start(threads, task);
+  }
+
+  protected static void start(Executor threads, Runnable task) {
+    if (Thread.currentThread() instanceof LowThread low) {
+      low.starter.execute(() -> startHere(threads, task));
+    } else {
+      startHere(threads, task);
+    }
+  }
+
   /**
    * Callers count on the task being run, so this waits out a limit on threads, such as a
    * container's. One that lasts is reported as if it had ended this thread.
    */
-  @Override
-  public void execute(Runnable task) {
+  protected static void startHere(Executor threads, Runnable task) {
     for (int tries = 1; ; tries++) {
       try {
         threads.execute(task);

@@ -9,12 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs tasks in order of arrival on a bounded number of threads. */
 public final class WorkQueue implements Executor {
-  private final Scheduler scheduler;
+  private final Executor starter;
   private final Queue<Runnable> queued = new ArrayDeque<>();
   private int idle;
 
   public WorkQueue(Scheduler scheduler, int threads) {
-    this.scheduler = scheduler;
+    this(scheduler::execute, threads);
+  }
+
+  public WorkQueue(Executor starter, int threads) {
+    this.starter = starter;
     this.idle = threads;
   }
 
@@ -33,7 +37,7 @@ public final class WorkQueue implements Executor {
       }
       idle--;
     }
-    scheduler.execute(
+    starter.execute(
         () -> {
           for (Runnable next; (next = takeOrRetire()) != null; ) {
             next.run();

@@ -30,6 +30,8 @@ public final class NettyServer implements AutoCloseable {
       Service service,
       long budgetBytes) {
     this.loops = loops;
+    // All start now, since a thread takes the priority of whichever starts it.
+    loops.forEach(loop -> loop.execute(() -> {}));
     connections = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
     ServerMemory memory = new ServerMemory(budgetBytes);
     InetSocketAddress local = security.resolve(wanted);

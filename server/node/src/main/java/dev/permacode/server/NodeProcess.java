@@ -11,12 +11,12 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.net.Service;
+import dev.permacode.server.priority.ReadsFirst;
 import dev.permacode.server.replica.Membership;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.storage.DirectDisk;
@@ -78,7 +78,7 @@ public final class NodeProcess implements AutoCloseable {
     if (lock.tryLock() == null) {
       throw PermacodeException.invalid("Another node is using " + folder + ".");
     }
-    Scheduler scheduler = new SystemScheduler();
+    Scheduler scheduler = ReadsFirst.whereItIsSafe();
     int networkThreads =
         Math.clamp(options.memoryBytes() >> 28, 1, Math.ceilDiv(scheduler.parallelism(), 4));
     NettyTransport transport =

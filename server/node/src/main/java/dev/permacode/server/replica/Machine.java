@@ -53,7 +53,7 @@ record Machine(
         new Throttle(scheduler, membership::isInAShardWithNoMajority),
         memoryBytes,
         new HeapBudget(scheduler, memoryBytes, cacheBytes),
-        new WorkQueue(scheduler, 2 * lookupThreads(scheduler, memoryBytes) + 1),
+        new WorkQueue(scheduler::executeBulk, 2 * lookupThreads(scheduler, memoryBytes) + 1),
         new Permits(scheduler, turns),
         new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),
         new Copying(scheduler, memoryBytes / 16, turns),

@@ -204,7 +204,7 @@ final class StagingPass {
   }
 
   private void startBuilds(StagingFile file, List<CompletableFuture<Boolean>> tasks) {
-    WorkQueue builders = new WorkQueue(machine.scheduler(), machine.workers());
+    WorkQueue builders = new WorkQueue(machine.scheduler()::executeBulk, machine.workers());
     List<Integer> waiting = new ArrayList<>(toServe);
     while (!waiting.isEmpty()) {
       CompletableFuture<Boolean> change = load.news.next();

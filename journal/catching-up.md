@@ -129,4 +129,4 @@ Two builds with added logging ran those trials side by side, each on 4 cores of 
 
 The first guess was the race under "Left". f5b1df14 fetches through staged loads, which cuts 20 calls to 2 in the simulator. In the trial it widened the passes by 0 to 9%, so it was removed.
 
-So the priorities were taken out, and with them their gain for small reads in [read-path.md](read-path.md#priorities). Not tried: lowering only the loads' threads, or more than two calls at once on a small node.
+So the priorities were taken out, and with them their gain for small reads in [read-path.md](read-path.md#priorities). Lowering only the loads' threads [came later](read-path.md#priorities-again-for-loads-alone). Not tried: more than two calls at once on a small node.

@@ -169,6 +169,61 @@ Lowering the local worker (1828c2a8) lost. On 4 cores it cost hours about a tent
 What is left: the worker competes for every core, and on the first machine the three nodes paused for 10 to 50 ms about twenty to forty times in a run. Long slices for loads (20 ms) made the p99 three times worse on 4 cores.
 `SCHED_IDLE` for them made the hours three times as long there, and a pause then waited up to 100 ms for such a thread to stop.
 
+### Priorities again, for loads alone
+
+`server/priority/ReadsFirst` differs from the design above in four ways.
+
+- Only the threads that search and stage for loads, and serve large reads, are lowered. Repairs, merges, copies, the catalog and the compilers are not.
+- They are lowered only for 10 s after a small read. An hour with no readers runs on the same threads as before.
+- Nothing is changed unless the node has a share of the cores to itself: its own control group, or its own session under autogroup. Otherwise it would give way to every other program, as it did in that trial.
+- Only the threads of small reads, and the network threads that hand them over, ask for short slices.
+
+Five settings took turns on one cluster, a standard hour each, beside 2,000 calls a second from 600 threads. That was a trial build (the patch in 456692db), on 32 quiet cores of an EPYC of family 25, under Linux 6.18.
+An *idle* worker has niceness 19 for its session. Its systemd unit gives it even less.
+
+| Loads at niceness 10 | Short slices | Idle worker | p99, ms | p50, ms | Hours, s | Longest pause of a node, ms |
+|---|---|---|---|---|---|---|
+| | | | 59, 65, 63 | 6.2, 2.1, 7.3 | 2.14, 3.88, 2.42 | 88, 59, 46 |
+| yes | | | 34, 55, 36 | 4.8, 1.7, 5.4 | 2.30, 4.95, 2.28 | 132, 53, 99 |
+| | | yes | 28, 18, 21 | 2.9, 3.0, 3.1 | 2.13, 2.16, 2.32 | 52, 48, 52 |
+| yes | | yes | 21, 33, 28 | 2.9, 2.9, 3.3 | 2.15, 2.15, 2.63 | 57, 100, 59 |
+| yes | yes | yes | **15, 13, 23** | 2.5, 2.3, 2.7 | 2.28, 2.27, 2.33 | 47, 133, 93 |
+
+The first hour of all, with no priorities and cold code, had 143 ms. The two long hours were neighbours, and were not traced.
+Beside an idle worker, niceness alone gains nothing. Short slices alone gained little on 3 cores: 111, 74 and 41 ms against 116, 75 and 69, or 26, 25 and 21 against 22, 36 and 26 with an idle worker. It takes both.
+
+The kept code was timed only on 3 cores of a busy Xeon, in turns with its parent: `reads --scale 0.07 --node-memory 3g --clients 60 --connections 2 --rate 250 --seconds 4 --idle-worker`.
+
+| | Without | With |
+|---|---|---|
+| p99 of hours 1 to 3, ms | 130, 101, 96 | 36, 50, 45 |
+| Those hours together, s | 5.05, 5.66, 5.63 | 6.12, 7.03, 6.04 |
+| p99 of hours 4 to 6, with an idle worker | 26, 29, 32 | 20, 20, 15 |
+| Those hours together | 4.18, 5.06, 4.75 | 5.06, 4.94, 4.24 |
+| Three hours beside more reads than the cores can answer, once | 5.6, 3.0, 1.9 | 5.8, 3.4, 2.7 |
+| Three hours beside nine busy loops, three of them in sessions of their own, once | 6.5, 4.1, 3.8 | 6.3, 4.2, 3.5 |
+
+No node had a strike in any of them. **The price** is paid while reads come in: a sixth of a young node's hours on 3 cores, probably since its compilers then come first, and up to 5% of later ones.
+Pauses are longer too, probably while a lowered thread waits for a core to stop on.
+
+**The goal of 15 ms is missed** with a local worker, and met in two hours of three with an idle one. The worker's threads outside the node are the largest cause: lowering them takes 36 ms to 15.
+Then the readers' own threads wake 3 to 5 ms late at p99, and in every hour some node pauses for 46 ms or more, which a read goes round only after 4 ms.
+
+The control groups' rules are tested on made-up files only, and nothing was timed under systemd.
+
+### Why not 60 million
+
+The same trial gave 16.0 million encodes and 21.2 million decodes a second, with no change to that path. The goal allows 0.53 core-µs a key.
+
+| Core-µs a key | Encode | Decode |
+|---|---|---|
+| The nodes | 1.44 | 0.93 |
+| All else, at most | 0.56 | 0.58 |
+| Of which the benchmark's making of the keys | 0.15 | 0.15 |
+
+So nodes that cost nothing would only just reach it. Profiles on 3 cores show no large part to remove. A node's largest is waiting for memory in the prefetch loop, at 18%, and no other method has 6%.
+The search for keys that are not popular takes half of an encode, and a third of a decode. The client's profile is flatter still. Nothing was built.
+
 ## Small loads
 
 A 1,000-row load has a few strings in each of 256 shards. The nodes spent about 90 ms of processor time on each load,

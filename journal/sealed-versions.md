@@ -52,6 +52,26 @@ The same command on later code, with one ageing. Its own first half shared the c
 The 82 misses "within twice", where the first run had 43. In a run with 200,000 versions, two voters had 58 and 68 MB straight after the small loads, with 17,000 to 19,000 slabs, and one hour's load later the measured voter had 33.
 So that figure swings with the last loads. No histogram was taken of the voter with 82.
 
+### The heap was spans
+
+A histogram of a voter with 111 MB had 85 MB of `long[]` and `int[]`, where its two peers had 28. A merged slab with up to 4,096 spans kept them all on the heap, at 24 bytes each, and once more for the second search.
+With 256 shards that is up to 50 MB for each such slab in a chain, until a merge takes it past the limit. Hence the swings.
+
+Spans now go to the slab's pages if there are over 64, and they average under 64 strings. An hour's long spans stay on the heap. A group has 64 spans, not 32.
+A first draft just changed that constant, and would have misread every slab that was paged already. The size is now worked out from the counts that a slab stores.
+
+The same command, once each, on 3 cores of a busy Xeon. A new cluster's voter had 28.4 to 28.8 MB.
+
+| | Before | Short spans paged | And groups of 64 |
+|---|---|---|---|
+| All three voters as the last hour ends, MB | **111**, 52, 52 | 63, 59, 59 | 49, 48, 47 |
+| The benchmark's voter, a moment later | 43 | 51 | 49 |
+| After a restart | 26 | 33 | 25 |
+| Hours, s | 1.42, 1.32, 1.03 | 1.34, 1.23, 1.00 | 1.11, 0.92, 0.85 |
+
+In the second run each voter had 16,300 versions since its last snapshot, and in the others 4,700. That is about 7 MB, so the last column may reach 56.
+The hours show no cost, but the machine grew quieter from run to run.
+
 ## Wrong guesses
 
 - Half of a catching-up node's samples were the codec's, on `Change`. Sending its segments as columns took that to a quarter, but the ageing only from 1,230 core-seconds to 1,100, in single runs. Each version is fetched several times, by `Repair` and by `Shards.follow`.
@@ -60,6 +80,6 @@ So that figure swings with the last loads. No histogram was taken of the voter w
 ## Next
 
 - Rebuilding an aged node is bound by its versions, not its bytes: seven minutes for 240 MB on each of three nodes. Fetch each window once.
-- Nodes keep about a byte of heap for each segment. With hundreds of new strings in each load, and all shards on each of three nodes, a week would be about 120 MB. That is worked out, and would be more than twice a new node's heap.
+- Nodes keep about a byte of heap for each segment, in their two copies. With hundreds of new strings in each load, and all shards on each of three nodes, a week would be about 120 MB. That is worked out, and would be more than twice a new node's heap.
 - The hashes of load ids grow by 126 MB a year at a load a second. Tiered index files would bound that.
 - `Backup` holds every version's record in memory.

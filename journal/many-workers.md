@@ -139,3 +139,7 @@ Nodes and workers used about as much either way, so the gain is in the network's
 
 **9. A yielding compiler** gained 0.14 s on average, which is about twice the error, and nothing in one way of three. It was not built. A process without privileges can't take its priority back, so a long load on full cores would
 run unoptimised code, and that was not timed. It is the next thing to try, from the moment that the compiler has had its first few seconds.
+
+## The release
+
+10. The rows for 30 billion strings and for 1,000 nodes predate direct connections, early sending and relays for codes. Do they hold, and what does a lost machine cost now?

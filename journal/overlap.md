@@ -52,3 +52,27 @@ large files now go around the page cache, so a small sync no longer waits for gi
 left is the shared disk, and the 500 ms for which an offer waits at a replica that is still copying the backfill.
 
 A large segment also drops its small rivals' strings before its turn, and not inside it. That change was not timed by itself.
+
+## Measured again for 0.5.0
+
+These are single runs on 32 quiet cores of an EPYC of family 25, at 16d9c34e with paged spans and an unused trial of priorities.
+
+**At once is now slower than in a row:** 8.6 s against 5.0, with `overlap --scale 0.3`. A worker takes one command at a time. So loads in a row all get the warm process, and of loads at once all but one start cold.
+Four loads at `--scale 0.04`, once each on 3 cores, show that:
+
+| | In a row | At once |
+|---|---|---|
+| With the worker | 4.6 s | 8.2 |
+| All `--local`, as in the first release | 18.8 | 14.3 |
+
+Waiting for a busy worker would close the gap, but hold an hour behind a backfill. It was not built.
+
+**Beside a backfill of 200 million**, small loads had a p99 of 2.05 s, and the worst took 2.28, against 0.9 above. The cause was not found. That run followed a first load and six hours, with no rest for the disk, and its phases were not kept.
+In a smaller one the worst load is no slower than in 0.4.0, though the median is. It is `small-loads --scale 0.15 --dictionary 3000000 --loads 100 --node-memory 3g --load-arg=--memory=2g`, on 3 cores of a busy Xeon, not strictly in turns. 0.5.0 also needs `--max-new`.
+
+| | Worst small load, s | p50, ms | The backfill, s |
+|---|---|---|---|
+| c2d82069 | 1.39, 1.49, 0.70 | 119, 117, 99 | 30, 27, 26 |
+| 0.5.0 | 0.81, 1.08, 0.84 | 130, 139, 141 | 21, 21, 22 |
+
+In both, the worst spends most of its time in its commit phase, and nodes pause for up to 0.5 s.

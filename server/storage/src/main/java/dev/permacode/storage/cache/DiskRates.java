@@ -1,9 +1,9 @@
 package dev.permacode.storage.cache;
 
 import dev.permacode.core.env.Memory;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.DoubleSummaryStatistics;
-import java.util.List;
+import java.util.Queue;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -21,13 +21,10 @@ final class DiskRates {
   private static final int READS_PER_SAMPLE = 256;
   private static final int SAMPLES = 16;
 
-  /** More than one pause can slow. */
-  private static final int SAMPLES_THAT_SHOW_A_CHANGE = 3;
-
   /** Rates for each nanosecond. */
   private record Sample(double operations, double bytes) {}
 
-  private final List<Sample> samples = new ArrayList<>();
+  private final Queue<Sample> samples = new ArrayDeque<>();
   private int bytesPerOperation = FIRST_GUESS;
   private long startNanos;
   private int reads = -1;
@@ -55,39 +52,19 @@ final class DiskRates {
   private void add(Sample sample) {
     samples.add(sample);
     if (samples.size() > SAMPLES) {
-      samples.removeFirst();
+      samples.remove();
     }
-    forgetAFasterDisk();
     // Small reads alone say nothing of the limit on bytes, nor large ones of that on operations.
-    DoubleSummaryStatistics sizes = summary(samples, each -> each.bytes / each.operations);
+    DoubleSummaryStatistics sizes = summary(each -> each.bytes / each.operations);
     if (sizes.getMin() <= bytesPerOperation && bytesPerOperation <= sizes.getMax()) {
-      double nanosPerRead = Math.max(LEAST_NANOS_PER_READ, 1 / best(samples, Sample::operations));
-      double ratio = best(samples, Sample::bytes) * nanosPerRead;
+      double nanosPerRead =
+          Math.max(LEAST_NANOS_PER_READ, 1 / summary(Sample::operations).getMax());
+      double ratio = summary(Sample::bytes).getMax() * nanosPerRead;
       bytesPerOperation = Math.clamp((long) ratio, Memory.PAGE_BYTES, ReadPlan.MAX_BYTES);
     }
   }
 
-  /**
-   * A disk that is far below both of its limits has changed, as when its burst has ended. The old
-   * figure may be one that no plan's reads reach, and then none would correct it.
-   */
-  private void forgetAFasterDisk() {
-    int older = Math.max(0, samples.size() - SAMPLES_THAT_SHOW_A_CHANGE);
-    List<Sample> before = samples.subList(0, older);
-    List<Sample> now = samples.subList(older, samples.size());
-    if (2 * best(now, Sample::operations) < best(before, Sample::operations)
-        && 2 * best(now, Sample::bytes) < best(before, Sample::bytes)) {
-      before.clear();
-      bytesPerOperation = FIRST_GUESS;
-    }
-  }
-
-  private static double best(List<Sample> among, ToDoubleFunction<Sample> rate) {
-    return summary(among, rate).getMax();
-  }
-
-  private static DoubleSummaryStatistics summary(
-      List<Sample> among, ToDoubleFunction<Sample> figure) {
-    return among.stream().mapToDouble(figure).summaryStatistics();
+  private DoubleSummaryStatistics summary(ToDoubleFunction<Sample> figure) {
+    return samples.stream().mapToDouble(figure).summaryStatistics();
   }
 }

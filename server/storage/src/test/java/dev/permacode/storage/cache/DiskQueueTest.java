@@ -103,35 +103,12 @@ class DiskQueueTest {
     "500000, 2000, 32"
   })
   void itLearnsWhatAnOperationIsWorth(long operations, long mibPerSecond, int kib) {
-    read(1000, 4, operations, mibPerSecond);
-    read(1000, 256, operations, mibPerSecond);
+    for (int bytes : new int[] {4 << 10, 256 << 10}) {
+      long nanos =
+          Math.max(1_000_000_000 / operations, 1_000_000_000L * bytes / (mibPerSecond << 20));
+      Operation read = new Operation(bytes, () -> scheduler.sleep(Duration.ofNanos(nanos)));
+      queue.run(Collections.nCopies(1000, read), Priority.LOAD);
+    }
     assertThat(queue.bytesPerOperation() >> 10).isBetween(kib - 1, kib);
-  }
-
-  /** A load's reads are all shorter than the figure that the burst leaves, so none corrects it. */
-  @Test
-  void itForgetsABurstThatHasEnded() {
-    read(1000, 40, 3000, 125);
-    read(1000, 256, 30_000, 1250);
-    assertThat(queue.bytesPerOperation() >> 10).isGreaterThan(250);
-    read(20_000, 80, 3000, 125);
-    assertThat(queue.bytesPerOperation() >> 10).isBetween(42, 43);
-  }
-
-  @Test
-  void neitherAPauseNorReadsOfOneSizeMakeItForget() {
-    read(1000, 4, 1000, 125);
-    read(1000, 256, 1000, 125);
-    read(200, 4, 10, 125);
-    read(20_000, 4, 1000, 125);
-    read(20_000, 256, 1000, 125);
-    assertThat(queue.bytesPerOperation() >> 10).isBetween(127, 128);
-  }
-
-  private void read(int count, int kib, long operationsPerSecond, long mibPerSecond) {
-    long nanos =
-        Math.max(1_000_000_000 / operationsPerSecond, 1_000_000_000L * kib / (mibPerSecond << 10));
-    Operation read = new Operation(kib << 10, () -> scheduler.sleep(Duration.ofNanos(nanos)));
-    queue.run(Collections.nCopies(count, read), Priority.LOAD);
   }
 }

@@ -149,7 +149,7 @@ finds it, mixed with the string's hash. An entry is read back under its checksum
   With both changes the hour takes 1.12 to 1.20 times as long as without `verify`.
 - **While reads wait, the disk is at a limit.** `DiskRates` also learnt from background reads that waited only because they give way. In `DiskQueueTest` that made an operation worth 256 KiB in place of 43.
   It showed as three worst hours of 23 to 26 s, with fewer and longer reads, in a run that left no log of it. In the rig a second cause remains: a long merge between two hours runs uncapped, and
-  a node that learns from it needs 4,096 reads to forget. That is 1.4 s at full size, and five of the rig's hours.
+  a node that learns from it needs 4,096 reads to forget. That is 1.4 s at full size, and five or more of the rig's hours, [unless it sticks](aged-hours.md#a-wrong-price-for-an-operation).
 
 ## Ranked writes, and the heap
 

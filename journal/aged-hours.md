@@ -1,0 +1,71 @@
+# What is left of the aged hours
+
+**Problem.** A year's steady hour took 6.4 s and its worst 17.6 to 18.1, against goals of 6 and 16. [About 1 s](cache.md#where-a-years-hour-goes) was the rig's writers, which started cold. The real job runs on warm workers.
+
+All runs are `bin/aged-hour --cache 0`, and every code was checked. The years had 4 nodes and 4 writers, on 4 cores of a machine under a load of 75 to 190.
+
+## Warm workers: a change of method, and no gain
+
+`--workers` starts a worker for each writer, warms it with five hours, and then plays each kind twice, in turns. The product is the same in both columns, about as of 16d9c34e, and so are its reads.
+
+| Seconds | Cold writers | Warm workers | The busiest disk's |
+|---|---|---|---|
+| A year: steady | 6.7, 6.9, 7.1; and 6.7, 6.8, 6.9 | 6.1, 6.2, 5.9; and 6.1, 6.3, 6.1 | 5.6 to 6.2 |
+| The same, beside a small dictionary that a killed run had left | 7.0, 7.0, 6.7 | 6.3, 6.0, 6.5 | 5.8 to 6.3 |
+| Worst | 17.4, 17.7, 17.6 | 16.5, 16.3, 16.9 | 16.0 to 16.3 |
+| Merging | 7.3; and 8.6, 7.8, 8.0 | 6.6; and 7.0, 7.7, 7.5 | 6.6 to 8.6 |
+| Busy | 20.7; and 23.7, 26.1, 25.3 | 20.0; and 25.5, 26.2, 26.4 | 19.9 to 26.5 |
+| Half the cache: steady | 12.2, 11.8, 12.0 | 11.0, 11.5, 11.4 | 10.6 to 11.2 |
+| Worst | 25.2, 25.1, 24.9 | 24.3, 24.0, 24.0 | 23.5 to 23.9 |
+| Two years: steady | 11.8, 11.4, 11.7 | 10.7, 10.1, 10.3 | 10.0 to 10.9 |
+| Worst | 29.9, 34.0, 35.2 | 29.9, 34.8, 34.6 | 28.0 to 34.2 |
+
+Neither column is the real job's. A rig's writer has a fiftieth of the rows, so the warm one leaves out most of a real writer's work. One run's later hours are [further down](#a-wrong-price-for-an-operation), and in no median.
+
+**Both goals are still missed, by 2 and 3%, because of the disk.** Such a warm hour ends at most 0.6 s after its busiest disk could. The worst hour makes 47,600 reads, where [the floor](cache.md#the-floor) is 46,000, or 15.3 s.
+What could be saved is small, and was not built. Ending a read before its group of 256 keys ends is worth 1.5%, and risks a second read. Halving the cache's room for lookups is worth about 2% of a steady hour, at pinned reads' cost. Both were worked out.
+
+**Beside `verify` the goal of 1.2 times is missed.** In the slow hours a node read 3,100 to 3,400 MB, against 2,600 to 2,700 in the quick ones and 2,030 alone. That was not traced.
+A background read keeps its full size in the rig, so it holds the disk fifty times as long as a real one would. **Beside a merge** the median is 1.15 times cold and 1.19 warm, and the worst 1.26.
+
+## Failures
+
+At 45 days, with `--nodes 32 --shrink 64 --writers 16` on 32 quiet cores, at bd151330, with cold writers:
+
+| | Seconds | Strikes | The busiest disk's |
+|---|---|---|---|
+| Usual | 1.7, 1.6, 1.8 | 0 | 1.5, 2.1, 1.5 |
+| Evicted; uneven | 1.5, 1.6, 1.6; 1.5, 1.7 | 0 | 2.0, 1.9, 2.1; 1.6, 1.5 |
+| Killed | 5.3, 5.2, 6.0 | 1 | 4.0, 3.8, 3.9 |
+| Frozen | 4.7, 4.1, 4.6 | 1 | 2.7, 2.6, 2.5 |
+| Slow | 1.6, 1.9, 1.9 | 0 | 1.5, 1.8, 1.5, at the usual rates |
+| Until ready; the hour after | 26.8, 27.1, 27.2; 2.1, 2.6, 2.3 | 0 | 24.0 to 24.5; 2.1 |
+
+The run's time ended before the third uneven hour. The hour after a restart is 1.24, 1.63 and 1.28 times its run's usual one: the nodes' code is cold, and takes 25 core-seconds in place of 9.
+
+A failure in a year's steady hour (`--failing-hour steady`, once each) costs far more: killed 16.6 s, frozen 15.6, and slow 18.1, each with one strike. The busiest disk needed 14 to 16.
+A stand-in keeps none of those shards' index in memory. Among 4 nodes it gets a third of them, and among 250 a quarter.
+
+## Three earlier changes, each by itself
+
+[These](cache.md#each-change) had only been timed together with others. Each was switched off in a copy, for three steady hours with cold writers. The runs were not alternated.
+
+| The median disk's seconds | With | Without |
+|---|---|---|
+| Warming merged slabs by age | 6.1, 5.8, 5.6 | 5.8, 5.6, 5.8 |
+| `HeldPages`, with half the cache | 10.8, 10.0, 10.3 | 10.7, 11.2, 10.6 |
+| Keeping small runs first, with half the cache | 10.8, 10.0, 10.3 | 10.1, 10.1, 10.4 |
+
+Only `HeldPages` shows a gain, of about 4%, which is near the noise. [Filters](filters.md) now make the whole index fit, so its order no longer matters here. It may with too little cache for filters, which was not run.
+
+An hour of only new strings takes 0.007 reads a string, and a pinned decode or encode 0.994 a key, in one run each.
+
+## A wrong price for an operation
+
+In one run, six merging hours took 7.5 to 8.9 s. The six worst hours after them took 24.7 to 26.5, and five busy ones 26.7 to 28.4, before a sixth took 20.8. Worst hours made 40,000 reads of 82 KB, in place of 48,000 of 43 KB, so `DiskRates` must have had too high a figure.
+The last four hours at two years look the same, on the busiest disk. The likely cause is the rig, which lifts its caps between hours. A trace showed one such uncapped sample, of 89 KiB a read, and none from six steady hours, so one stays for long.
+
+**It can also stick at full size.** The figure changes only if recent reads lie on both sides of it. In a unit test, long reads during a burst set it to 255 KiB, and 20,000 reads of 80 KiB on the slow disk left it there.
+
+4c2e8261 forgets the figure once three samples in a row are under half of both limits, and passes that test. It was removed, since no run showed a gain. Merging hours, an uncapped `verify` and an uncapped replay
+each failed to bring the slow hours back, and the rig's hours give too few samples for the rule to act soon. It needs a trial on a volume that really bursts.

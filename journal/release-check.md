@@ -24,7 +24,7 @@ Nothing needed fixing.
 
 ## The examples for programs
 
-These ran against the archive of 8b7e5985, changed only in their ports and in the version in the jars' names. Releases that print the same example were run once.
+These ran against the archives of 8b7e5985 and of 43bfb1ad, which has the release's code, changed only in their ports and in the version in the jars' names. Releases that print the same example were run once.
 
 | Example | Releases | Result |
 |---|---|---|
@@ -41,7 +41,7 @@ So have some members of `PackedBlock`, `Strings`, `RowTally`, `Spellings` and `I
 
 ## A fresh clone, and the archive
 
-| At 8b7e5985 | Result |
+| At 8b7e5985, and again at 43bfb1ad | Result |
 |---|---|
 | `bin/permacode demo`, and the README's example | Passed. Maven's libraries were already on the machine. |
 | `bin/release`, and its checksums | Passed |
@@ -55,5 +55,7 @@ So have some members of `PackedBlock`, `Strings`, `RowTally`, `Spellings` and `I
 
 - With the drained node stopped as soon as its files had gone, `verify` says that it can't reach that node.
 - A repair's copy that is spoilt on the device alone is not found within 30 s, since only `verify` and the daily scrub look there. With `verify` run, four such copies in a row were all replaced, and every code read meanwhile was right.
+
+33961979 lets the trial of forks accept one refusal of `resume`: of a code that the fork has outgrown, which the product is right to refuse. Another client must confirm the size, and a higher code must then be taken.
 
 The search for repeated code found no logic worth sharing: its longest pairs are records' fields, options and methods that only delegate.

@@ -143,6 +143,11 @@ final class OwnPart implements LoadTask.Committer {
   }
 
   WorkerReply finish() throws IOException, InterruptedException {
+    synchronized (this) {
+      if (thread == null) {
+        throw PermacodeException.unavailable("It has restarted, and lost the files it had read.");
+      }
+    }
     mayCommit.countDown();
     try {
       return new WorkerReply.Loaded(Parallel.resultOf(result));

@@ -506,3 +506,57 @@ Three mistakes were the check's own:
 | d4bcf397. Of what servers run, only the rules for spellings changed later. | `bin/faults run --at-once 4`, on 14 cores | All 35 trials: 3,981 faults, 78,714 confirmed loads, 377,708 reads and no violation |
 | 5277f4ef | `bin/simulate run 700001 5000` | None failed. At 8df2a975 one of these seeds had shown [a fault of the simulator](bugs/simulated-rename-undoes-a-replacement.md). |
 | 72395e17 | An independent tester's (a model's) own recorder, with crews, JSON, Flight, commands and Spark, and 8 restores | 2,738 confirmed loads, 11,192 reads and no violation |
+
+## The runs for 0.5.0
+
+These were the first of every trial on the new engine. A model that had not written the day's changes made them. **No run gave a wrong code or lost a commit.** One trial failed through its own mistake,
+and [six fresh seeds of the simulator failed](#six-seeds-in-3000).
+
+They were not one `bin/faults run`. Each trial ran by `--only`, which keeps its seed, three to six at a time on 10 to 23 cores of a busy machine (load averages of 40 to 290), and on the newest commit that had been built.
+The 43 clean trials of seed 1 add up to 4,930 faults, 111,191 confirmed loads and 520,107 reads. The last commit, c64d2abd, met 25 of the 43, and none of those that fail disk calls. a8459b93 came later, and changed only `--own-files`.
+
+| Seed | Commit | Trials | Faults | Confirmed loads | Reads | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 0be75d71 | `lifetimes`, `joined-loads` | 268 | 4,531 | 28,851 | 0 |
+| 1 | a01e4054 | `moving-in`, `s3`, `workers`, `dead-neighbours`, `steady-loads`, `failed-disks`, `backups`, `damaged-data`, `large`, `data-fails-once`, `damage-under-load`, `data-keeps-failing`, `four-moving`, `three-a`, `gateway-tls`, `relays` | 2,071 | 43,001 | 199,562 | 0 |
+| 1 | 11baa8ba | `rolling`, `replace-nodes`, `resume-restored`, `late-messages`, `resume-lost-majority`, `resume-old-catalogs`, `give-ups`, `spellings` | 962 | 24,526 | 111,604 | 0 |
+| 1 | 11baa8ba | `forks` | 68 | 4,391 | 20,188 | 1,612 |
+| 1 | bd151330 | `six-moving`, `five` | 505 | 7,680 | 45,066 | 0 |
+| 1 | 33961979 | `forks`, `three-b`, `damaged-catalog`, `catalog-fails-once`, `each-relay`, `catalog-keeps-failing` | 869 | 19,874 | 78,454 | 0 |
+| 1 | c64d2abd | `lost-disks`, `forgetful-majority`, `no-majority`, `gone-for-good`, `one-at-a-time`, `old-catalogs`, `old-voters`, `snapshot`, `old-voters-relayed` | 255 | 11,579 | 56,570 | 0 |
+| 2 | c64d2abd | `damaged-data`, `relays`, `lifetimes`, `s3`, `workers`, `damage-under-load`, `moving-in`, `large`, `forks`, `backups`, `gateway-tls` | 1,572 | 32,400 | 157,581 | 0 |
+| 2 | c64d2abd, in sessions | `four-moving`, `steady-loads`, `joined-loads`, `rolling`, `failed-disks` | 436 | 9,037 | 51,511 | 0 |
+
+Seed 2 was also meant for `dead-neighbours`, `data-fails-once`, `replace-nodes`, `resume-restored`, `three-a` and `late-messages`, but the time ran out.
+
+### A fork that outgrew the lost history
+
+The operator in `forks` resumed after the lost history's highest code. This time the fork had passed that by 131 codes, and since 12d10aa9 `resume` refuses a code below the surviving size, as the manual says.
+The trial repeated the refused call for three minutes, and all of its violations that were not that refusal followed from the wait.
+
+33961979 keeps the first code, the seed, the timing and the limits. A refusal is excused only if a new client's list of versions shows that loads alone have passed the code, and the operator then goes above them.
+Whether a run takes that path is still chance. A copy that gave the fork 25 s in place of 5 took it six times, with no violation.
+
+### What the trials don't reach
+
+| New path | Why not | Checked instead |
+|---|---|---|
+| Spare copies that follow the commit | The largest loads have too few new bytes. | The simulator, and a script that is not kept, at 11baa8ba: 30 loads of 400,000 new strings into three nodes of 256 MB. 28 had a fault within 0.45 s of each node's first file, 24 of them before any second file: 11 wipes, 6 kills of one node, 5 of two, 3 of all, and 3 pauses. Every row's code was the export's, with no gap, and `verify` was clean. |
+| Loads that give way to small reads | The nodes have no session of their own. | The row "in sessions", whose launcher ran each node under `setsid`. Lowered threads were seen on each node of `four-moving`. |
+
+Workers and S3 are in the fault check, but not in the simulator. There imports, erasures, backups and lifetimes run only in the fifth of the seeds that have several dictionaries, and never with the drills that lose history.
+
+### Six seeds in 3,000
+
+At c64d2abd the whole suite passed, with `SimulationTest`'s seeds 1 to 4,000 and every planted bug. But `bin/simulate run 5100001 3000`, in six pieces, failed six. None has a wrong answer or a lost commit.
+Whether earlier commits have these faults was not tried.
+
+| Seed | What happened | Cause |
+|---|---|---|
+| 5101400 | A call of `getOrAssign` waited, with nothing sent. | After a batch, `Batcher` lingers for a quarter of that batch's time, with no bound. The client's clock had stepped during the batch, as it would seem to after a long pause. |
+| 5102607 | A backup waited minutes for one request. | `LocalCarrier.fetch` waits 5 s more in each round, even when the earlier rounds failed at once, and so far beyond its deadline. |
+| 5101262 | A part waited past its timeout for another that had given up. | The leader's count of steps went from 6 to 5 and back for ever, and `Load.awaitLeader` takes each rise for progress. Why it fell is not known. |
+| 5102912 | A drain was undone. | A new node's disk failed as it wrote its id. It was drained, joined again with no id, and was taken for a new machine. It had no replica. |
+| 5101898, 5102312 | No client could reach the cluster. | The simulator's mistake: two of the clients' three addresses had been vacated, and a drill then stopped the node at the third. |
+
+The rarest requirement, `LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS`, was met by 33 of the 3,000.

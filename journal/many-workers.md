@@ -143,3 +143,28 @@ run unoptimised code, and that was not timed. It is the next thing to try, from 
 ## The release
 
 10. The rows for 30 billion strings and for 1,000 nodes predate direct connections, early sending and relays for codes. Do they hold, and what does a lost machine cost now?
+
+## The last run, at c64d2abd
+
+A third set of machines, whose hosts withheld 35 to 45 core-seconds of an hour's first second, where the two sets before had lost about 22. Every code was checked. The rows are in their order.
+
+| | First load, s | Hours, s (strikes) | Median | Core-seconds of the last: nodes, workers |
+|---|---|---|---|---|
+| 3 billion | 65 | 4.91 (1), 4.77, 2.78, 3.75, 3.40, 3.78, 2.83, 3.63, 2.06, 2.56 | 3.51 | 182, 105 |
+| A node killed; the leader killed; a node frozen; the leader frozen, each 0.45 s in | | 3.26; 3.24; 3.35; 4.08 (1 each) | | |
+| 3 billion, at 0be75d71 | 63 | 3.95, 3.27, 3.10, 2.59, 2.63, 2.70, 2.87, 2.62, 2.57, 3.29 | 2.79 | 180, 127 |
+| 1,000 nodes | 35 (125 strikes) | 10.9 (4), 8.2, 7.9 (3), 5.9, 7.2 (2), 6.9 | 7.5 | 696, 139 |
+| Two overlapping hours on those, the second command with no worker of its own | | 13.5 (5) and 13.7 (2) | | 1,930, 300 |
+| 3 billion | 57 | 4.12, 2.58, 2.46, 2.70, 2.60, 2.91, 2.08, 1.96, 4.21, 2.56 | 2.59 | 196, 107 |
+| 3 billion, at 0be75d71 | 62 | 3.56, 3.02, 2.96, 2.49, 2.06, 3.16, 2.73, 2.16, 2.01, 2.26 | 2.61 | 175, 121 |
+| 3 billion | 51 | 3.92, 3.13, 2.38, 2.37, 2.23, 2.94, 2.00, 2.01, 1.91, 2.31 | 2.34 | 195, 103 |
+
+**On these hosts the turns show no gain.** The new code's 30 hours have a median of 2.65 s, a mean of 2.93 and a worst of 4.91. The old code's 20 have 2.71, 2.80 and 3.95. Core-seconds are level too: workers use about 17 fewer, and nodes as many more.
+The gains above, of 0.17 and 0.2 s, were measured on quieter hosts, and are smaller than the spread here. The turns don't rule out that the new code suffers more from one very slow machine. It had the four worst hours, and codes now pass through such a machine as a relay.
+All other changes between the two commits are in this comparison too.
+**The first turn was the worst.** While it ran, one machine needed three to four times the median's processor time for everything: its node, its worker, their compilers, and the tunnel, for as many segments. It was the busiest in eight of the ten hours,
+and in the next two clusters it was ordinary. The other 249 used what they did with the old code, and in the tenth hour nearly all had staged by 1.1 s. So the host is the likely cause. The earlier note that the slowest machines change each hour is only half true: a slow processor lasts minutes, and withheld time seconds.
+
+**Such a machine is never passed over.** It was a second or two late, and got on all the while. `Stragglers` wants its stand-ins to be four times as quick, and with `--own-files` nobody can do its worker's part. That, and not the median machine's cost, is the thing to change next.
+
+**1,000 nodes.** In hours 4 to 6 the nodes' compilers took 280 core-seconds an hour, their network threads 146, and the workers 135 in all. Four nodes compile the same code on two cores, and that alone is 0.6 s of every core. Two hours at once took 1.8 times the median hour.

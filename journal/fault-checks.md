@@ -559,4 +559,6 @@ Whether earlier commits have these faults was not tried.
 | 5102912 | A drain was undone. | A new node's disk failed as it wrote its id. It was drained, joined again with no id, and was taken for a new machine. It had no replica. |
 | 5101898, 5102312 | No client could reach the cluster. | The simulator's mistake: two of the clients' three addresses had been vacated, and a drill then stopped the node at the third. |
 
+The first two waits now have bounds, and their seeds pass. `BatcherTest` and `BackupTest` each have a test that fails without its bound.
+
 The rarest requirement, `LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS`, was met by 33 of the 3,000.

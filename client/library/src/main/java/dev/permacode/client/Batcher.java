@@ -12,6 +12,9 @@ import java.util.function.Consumer;
  * nothing, and batches grow under backlog. It has no thread while it is idle.
  */
 final class Batcher<T> {
+  /** A batch that a pause or an outage held up says nothing of when its callers will be back. */
+  private static final Duration LONGEST_LINGER = Duration.ofSeconds(1);
+
   private final Scheduler scheduler;
   private final Consumer<List<T>> work;
   private final double linger;
@@ -49,9 +52,9 @@ final class Batcher<T> {
       long start = scheduler.nanoTime();
       work.accept(batch);
       int expected = count() + batch.size();
+      long nanos = (long) (linger * (double) scheduler.since(start).toNanos());
       arrived.await(
-          () -> count() >= expected,
-          Duration.ofNanos((long) (linger * (double) scheduler.since(start).toNanos())));
+          () -> count() >= expected, Duration.ofNanos(Math.min(nanos, LONGEST_LINGER.toNanos())));
     }
   }
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -119,8 +120,11 @@ public final class LocalCarrier implements Carrier {
               .sorted(Comparator.comparing(failed::contains))
               .toList()) {
         try {
-          byte[] block =
-              shardMap.call(node, request).await(PATIENCE.multipliedBy(round)).blocks().getFirst();
+          // Rounds that failed at once must not earn a wait far past the deadline.
+          Duration patience =
+              Collections.min(
+                  List.of(PATIENCE.multipliedBy(round), PATIENCE.plus(deadline.left())));
+          byte[] block = shardMap.call(node, request).await(patience).blocks().getFirst();
           if (PackedBlock.countOf(block) > 0 && hidesAll(erased, request, block)) {
             return block;
           }

@@ -13,11 +13,16 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.store.LocalFile;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -73,6 +79,33 @@ class BackupTest extends ScriptedCluster {
     victim.losePower();
     scene.world.runFor(Duration.ofMillis(random.nextInt(3000)));
     victim.startIfDown();
+  }
+
+  @Test
+  void aRequestThatIsLostAfterManyQuickFailuresIsNotAwaitedForMinutes() {
+    call(it -> loadInto(it, "a", new TreeMap<>()));
+    AtomicBoolean isCopying = new AtomicBoolean();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (request instanceof NodeRequest.Salvage && from.name().startsWith("client")) {
+              isCopying.set(true);
+            }
+          }
+        });
+    CompletableFuture<Summary> backup = scene.new Client().start(this::backUp);
+    assertThat(scene.world.runUntil(isCopying::get, Scene.LIMIT)).isTrue();
+    cluster.hosts().forEach(host -> host.process().kill());
+    scene.world.runFor(Duration.ofSeconds(15));
+    assertThat(backup).isNotDone();
+
+    for (Host host : cluster.hosts()) {
+      Cluster.CLIENT_HOSTS.forEach(client -> cluster.network.swallow(client, host.name()));
+      host.startIfDown();
+    }
+
+    assertThat(scene.finish(backup)).isCompletedExceptionally();
   }
 
   @Test

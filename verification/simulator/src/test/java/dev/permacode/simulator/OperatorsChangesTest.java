@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -33,6 +34,24 @@ class OperatorsChangesTest {
     CompletableFuture<Boolean> first = startDrain(scene, 3);
     CompletableFuture<Boolean> second = startDrain(scene, 4);
     var _ = scene.finish(CompletableFuture.allOf(first, second));
+    assertThat(scene.new Client().call(Permacode::status).nodes())
+        .filteredOn(node -> !node.draining())
+        .hasSize(3);
+  }
+
+  @Test
+  void aDrainHoldsForANodeThatCouldNotYetStoreItsId() {
+    Scene scene = new Scene(1, 3, 8, 1 << 30);
+    Host added = scene.cluster.addHost();
+    added.drive().leaveRoomFor(0);
+    scene.awaitStatus(status -> status.nodes().size() == 4);
+    assertThat(scene.finish(startDrain(scene, 3))).isCompleted();
+    assertThat(added.drive().names()).doesNotContain("identity");
+
+    added.drive().mend();
+    scene.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(added.drive().names()).contains("identity");
     assertThat(scene.new Client().call(Permacode::status).nodes())
         .filteredOn(node -> !node.draining())
         .hasSize(3);

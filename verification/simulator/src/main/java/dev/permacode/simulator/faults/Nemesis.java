@@ -269,6 +269,7 @@ public final class Nemesis {
     ambushes.clear();
     latecomers.endStorm();
     relocations.endStorm();
+    cluster.endDetour();
     diskHarm.aimAt(null);
     injector.undoAll();
   }

@@ -36,6 +36,7 @@ public final class FailedNodesDrill {
             : List.of(LastingFault.FULL_DISK);
     LastingFault fault = cluster.chance.pick(faults);
     failed.forEach(host -> fault.befall(cluster, host));
+    cluster.detourIfNoSeedRuns();
 
     long epoch = cluster.truth.layout().epoch();
     long start = cluster.world.nanos();

@@ -77,6 +77,7 @@ public final class FlippedBitDrill {
         && cluster.voters() >= 3
         && cluster.chance.oneIn(2)) {
       cluster.chance.pick(cluster.hosts()).losePower();
+      cluster.detourIfNoSeedRuns();
     }
     load();
     cluster.hosts().forEach(host -> host.drive().inMemory((_, _, _, _) -> {}));

@@ -555,10 +555,26 @@ Whether earlier commits have these faults was not tried.
 |---|---|---|
 | 5101400 | A call of `getOrAssign` waited, with nothing sent. | After a batch, `Batcher` lingers for a quarter of that batch's time, with no bound. The client's clock had stepped during the batch, as it would seem to after a long pause. |
 | 5102607 | A backup waited minutes for one request. | `LocalCarrier.fetch` waits 5 s more in each round, even when the earlier rounds failed at once, and so far beyond its deadline. |
-| 5101262 | A part waited past its timeout for another that had given up. | The leader's count of steps went from 6 to 5 and back for ever, and `Load.awaitLeader` takes each rise for progress. Why it fell is not known. |
+| 5101262 | A part waited past its timeout for another that had given up. | The leader's count of steps went from 6 to 5 and back for ever, and `Load.awaitLeader` takes each rise for progress. |
 | 5102912 | A drain was undone. | A new node's disk failed as it wrote its id. It was drained, joined again with no id, and was taken for a new machine. It had no replica. |
 | 5101898, 5102312 | No client could reach the cluster. | The simulator's mistake: two of the clients' three addresses had been vacated, and a drill then stopped the node at the third. |
 
 The first two waits now have bounds, and their seeds pass. `BatcherTest` and `BackupTest` each have a test that fails without its bound.
+
+**Why the count fell.** The other part had sent its strings but not its tally. So the load was staged, could not be proposed, and was staged again every 0.4 s. Each round counted from nothing,
+and took the nodes' word of old copies for new work. Now the count carries over, and a node's first answer in a round only sets its mark. `WritersTimeoutTest` hung in 4 seeds of 4 without this (six nodes; 1 of 4 with three).
+
+| Other option | Why not |
+|---|---|
+| The writer remembers the highest count | A new leader starts from nothing, so its real work would not count. |
+| Only carry the count over | It would then rise for ever. |
+| Also count a rebase that has not been answered yet | We guessed that the false progress had been keeping long rebases alive. It had not: with rebases held back for 100 s, 7 of 8 loads already timed out. A rebase must end within `--timeout`, as before. |
+
+**The drain.** A node now repeats its Join under the id that it was given, even if its disk has refused that id (`OperatorsChangesTest`). A first version took on the whole identity before the write.
+That let it answer pulses as a member that its disk did not yet name, so it was dropped. A node that never got the reply, or restarts with nothing stored, still looks like a new machine.
+To tell those apart the catalog would have to store which process it had admitted.
+
+**The clients' addresses.** The drills stop the same nodes as before. Only if that leaves nobody at the clients' addresses do new clients get one more, until the calm (`DetourTest`).
+Sparing the last such node would have lost the case, and always giving current addresses would have stopped testing stale ones. With only this change, both seeds pass at c64d2abd.
 
 The rarest requirement, `LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS`, was met by 33 of the 3,000.

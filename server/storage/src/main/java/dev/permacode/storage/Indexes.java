@@ -266,7 +266,9 @@ final class Indexes {
 
   /** Deletes the files that no shard uses. */
   void sweep() {
-    for (String name : retireUnused()) {
+    List<String> unused = retireUnused();
+    takeIdle().forEach(IndexFile::close);
+    for (String name : unused) {
       cache.disk().delete(name);
       synchronized (this) {
         toDelete.remove(name);
@@ -279,13 +281,19 @@ final class Indexes {
       mayHaveUnusedFiles = false;
       usage().forEach((file, used) -> retireIf(used == 0, file));
     }
-    for (IndexFile file : List.copyOf(retired.keySet())) {
-      if (!readers.anyFromBefore(retired.getOrDefault(file, 0L))) {
-        retired.remove(file);
-        file.close();
-      }
-    }
     return List.copyOf(toDelete);
+  }
+
+  /**
+   * The retired files that no search reads. They are closed outside the monitor, as that is slow.
+   */
+  private synchronized List<IndexFile> takeIdle() {
+    List<IndexFile> idle =
+        retired.keySet().stream()
+            .filter(file -> !readers.anyFromBefore(retired.getOrDefault(file, 0L)))
+            .toList();
+    idle.forEach(retired::remove);
+    return idle;
   }
 
   private void retireIf(boolean unused, IndexFile file) {

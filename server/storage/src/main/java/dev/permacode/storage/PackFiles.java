@@ -103,14 +103,15 @@ final class PackFiles {
     return names;
   }
 
-  void closeRetired(Set<PackFile> merging) {
+  /** Returns the retired files that nobody reads any more, which are to be closed. */
+  List<PackFile> takeIdle(Set<PackFile> merging) {
     List<Retired> done =
         retired.stream()
             .filter(old -> old.linger().passed() && !readers.mayRead(old.file(), old.number()))
             .filter(old -> !merging.contains(old.file()))
             .toList();
     retired.removeAll(new HashSet<>(done));
-    done.forEach(old -> old.file().close());
+    return done.stream().map(Retired::file).toList();
   }
 
   void close() {

@@ -207,14 +207,19 @@ final class PackHoldings implements Holdings {
 
   @Override
   public void sweep(Progress progress, long lastAttemptFound) {
+    // Outside the monitor: closing a deleted file frees its blocks, which may take seconds.
+    takeIdle().forEach(PackFile::close);
     for (String name : retireUnused(progress, lastAttemptFound)) {
       disk.delete(name);
     }
     indexes.sweep();
   }
 
+  private synchronized List<PackFile> takeIdle() {
+    return files.takeIdle(merging);
+  }
+
   private synchronized List<String> retireUnused(Progress progress, long lastAttemptFound) {
-    files.closeRetired(merging);
     List<String> unused = new ArrayList<>();
     if (slabs.hasUnconfirmed()) {
       return unused;

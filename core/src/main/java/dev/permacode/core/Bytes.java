@@ -87,4 +87,13 @@ public final class Bytes {
     crc.update(bytes, offset, length);
     return (int) crc.getValue();
   }
+
+  /** That of a number's four bytes. */
+  public static int checksum(int value) {
+    CRC32C crc = new CRC32C();
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      crc.update(value >>> shift);
+    }
+    return (int) crc.getValue();
+  }
 }

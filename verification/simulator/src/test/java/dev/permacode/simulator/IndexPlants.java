@@ -36,7 +36,7 @@ final class IndexPlants {
               "test WrongIndexTest bothSearchesWouldReadOneBadPage",
               new Edit(
                   "storage.index.RunPage",
-                  "Bytes.getInt(bytes, length) == checksum(bytes, length, salt, number)",
+                  "Bytes.checksum(bytes, 0, length + Integer.BYTES) == Bytes.checksum(stamp(salt, number))",
                   "true")),
           new Plant(
               "R4 the index of another history is used",

@@ -175,17 +175,21 @@ final class RunPage {
     }
   }
 
-  /** Whether the checksum that follows the first {@code length} bytes is theirs. */
+  /**
+   * Whether the checksum that follows the first {@code length} bytes is theirs. Summed with them,
+   * it leaves just the sum of its stamp. A whole page takes half the time of one that is 4 bytes
+   * short.
+   */
   static boolean isSound(byte[] bytes, int length, long salt, int number) {
-    return Bytes.getInt(bytes, length) == checksum(bytes, length, salt, number);
+    return Bytes.checksum(bytes, 0, length + Integer.BYTES) == Bytes.checksum(stamp(salt, number));
   }
 
   static void seal(byte[] bytes, int length, long salt, int number) {
-    Bytes.setInt(bytes, length, checksum(bytes, length, salt, number));
+    Bytes.setInt(bytes, length, Bytes.checksum(bytes, 0, length) ^ stamp(salt, number));
   }
 
   /** The salt and the number catch a good page in the wrong place. */
-  private static int checksum(byte[] bytes, int length, long salt, int number) {
-    return Bytes.checksum(bytes, 0, length) ^ (int) Digests.mix(salt + number);
+  private static int stamp(long salt, int number) {
+    return (int) Digests.mix(salt + number);
   }
 }

@@ -2,8 +2,10 @@ package dev.permacode.core;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Little-endian numbers in byte arrays, and their checksum. */
@@ -80,6 +82,16 @@ public final class Bytes {
             | (getLong(one, start + (last >> 1)) ^ getLong(other, at + (last >> 1)))
             | (getLong(one, start + last) ^ getLong(other, at + last)))
         == 0;
+  }
+
+  /** The arrays, end to end. A lone one is not copied. */
+  public static byte[] joined(List<byte[]> parts) {
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    ByteBuffer whole = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+    parts.forEach(whole::put);
+    return whole.array();
   }
 
   public static int checksum(byte[] bytes, int offset, int length) {

@@ -1,6 +1,6 @@
 package dev.permacode.core.env;
 
-import java.nio.ByteBuffer;
+import dev.permacode.core.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,9 +21,7 @@ public interface Transport {
 
   /** The same for a request that is these arrays, end to end. */
   default CompletableFuture<byte[]> call(Address to, List<byte[]> parts) {
-    ByteBuffer whole = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
-    parts.forEach(whole::put);
-    return call(to, whole.array());
+    return call(to, Bytes.joined(parts));
   }
 
   /** Whether its connections outlast its user, so that the next finds them open. */

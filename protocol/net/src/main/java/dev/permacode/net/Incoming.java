@@ -9,6 +9,7 @@ import dev.permacode.core.security.Identity;
 import dev.permacode.core.security.Role;
 import dev.permacode.net.FrameReader.Admission;
 import io.netty.channel.Channel;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -219,8 +220,8 @@ final class Incoming extends Connection {
       return replyShare.granted;
     }
 
-    Frame frameOf(byte[] reply) {
-      return reply.length > Transport.MAX_MESSAGE_BYTES
+    Frame frameOf(List<byte[]> reply) {
+      return Frame.length(reply) > Transport.MAX_MESSAGE_BYTES
           ? failure(request.callId(), "its reply is larger than a message may be.")
           : Frame.of(Frame.Kind.REPLY, request.callId(), reply);
     }
@@ -234,7 +235,7 @@ final class Incoming extends Connection {
           () -> {
             unanswered--;
             if (reply.header().isLarge() && !request.isLarge() && channel.isActive()) {
-              byte[] ticket = memory.parked.park(reply.body(), replyShare, channel.eventLoop());
+              byte[] ticket = memory.parked.park(reply.parts(), replyShare, channel.eventLoop());
               send(Frame.of(Frame.Kind.TICKET, request.callId(), ticket));
             } else {
               send(reply, replyShare::release);

@@ -83,7 +83,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return listen(
         address,
         PortSecurity.LOOPBACK_ONLY,
-        (caller, request) -> handler.handle(request),
+        Service.whole((caller, request) -> handler.handle(request)),
         DEFAULT_BUDGET_BYTES);
   }
 

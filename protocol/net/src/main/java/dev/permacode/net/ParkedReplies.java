@@ -2,6 +2,7 @@ package dev.permacode.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,12 +18,12 @@ final class ParkedReplies {
   private static final int LEAST_SECONDS = 5;
 
   /** Whoever takes it releases the share. */
-  record Parked(byte[] reply, ReplyBudget.Share share) {}
+  record Parked(List<byte[]> reply, ReplyBudget.Share share) {}
 
   private final Map<String, Parked> replies = new ConcurrentHashMap<>();
 
   /** Returns the ticket. It is random, so that it means nothing to this node after a restart. */
-  byte[] park(byte[] reply, ReplyBudget.Share share, ScheduledExecutorService timer) {
+  byte[] park(List<byte[]> reply, ReplyBudget.Share share, ScheduledExecutorService timer) {
     String name = Long.toHexString(ThreadLocalRandom.current().nextLong());
     replies.put(name, new Parked(reply, share));
     expireLater(name, LEAST_SECONDS, timer);

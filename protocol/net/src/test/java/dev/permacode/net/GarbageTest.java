@@ -25,10 +25,11 @@ class GarbageTest {
           .listen(
               new Address("127.0.0.1", 0),
               PortSecurity.LOOPBACK_ONLY,
-              (caller, request) -> {
-                handled.incrementAndGet();
-                return CompletableFuture.completedFuture(request);
-              },
+              Service.whole(
+                  (caller, request) -> {
+                    handled.incrementAndGet();
+                    return CompletableFuture.completedFuture(request);
+                  }),
               1 << 20)
           .address();
 

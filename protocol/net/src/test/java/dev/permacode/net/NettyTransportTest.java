@@ -53,7 +53,8 @@ class NettyTransportTest {
   }
 
   private NettyServer listen(Address at, Transport.Handler handler, long budgetBytes) {
-    return server.listen(at, security, (caller, request) -> handler.handle(request), budgetBytes);
+    return server.listen(
+        at, security, Service.whole((caller, request) -> handler.handle(request)), budgetBytes);
   }
 
   @AfterEach
@@ -113,6 +114,21 @@ class NettyTransportTest {
               Arrays.copyOfRange(whole, cut, length),
               new byte[0]);
       assertThat(ByteBuffer.wrap(client.call(at, parts).get())).isEqualTo(ByteBuffer.wrap(whole));
+    }
+  }
+
+  @Test
+  void aReplyInPartsArrivesWhole() throws Exception {
+    Random random = new Random(4);
+    // The last is parked until it is claimed.
+    for (int length : new int[] {0, 100, 3 * MIB}) {
+      byte[] whole = bytes(random, length);
+      int cut = random.nextInt(length + 1);
+      List<byte[]> parts =
+          List.of(Arrays.copyOf(whole, cut), Arrays.copyOfRange(whole, cut, length), new byte[0]);
+      Service service = (caller, request) -> completedFuture(parts);
+      Address at = server.listen(ANY_PORT, security, service, 256 * MIB).address();
+      assertThat(ByteBuffer.wrap(client.call(at, HELLO).get())).isEqualTo(ByteBuffer.wrap(whole));
     }
   }
 

@@ -40,7 +40,9 @@ class OverloadTest {
   private final Address at = listen(PortSecurity.LOOPBACK_ONLY);
 
   private Address listen(PortSecurity security) {
-    return transport.listen(new Address("127.0.0.1", 0), security, this::serve, 4 * MIB).address();
+    return transport
+        .listen(new Address("127.0.0.1", 0), security, Service.whole(this::serve), 4 * MIB)
+        .address();
   }
 
   private CompletableFuture<byte[]> serve(Caller caller, byte[] request) {
@@ -99,12 +101,13 @@ class OverloadTest {
   void aWaitingCallThatIsCancelledIsKnownToBeUnwanted() throws Exception {
     BlockingQueue<Caller> callers = new LinkedBlockingQueue<>();
     Service holds =
-        (caller, request) -> {
-          callers.add(caller);
-          return request[0] == RESERVES[0]
-              ? caller.reserveAnswer(MIB).thenCompose(room -> new CompletableFuture<>())
-              : completedFuture(HELLO);
-        };
+        Service.whole(
+            (caller, request) -> {
+              callers.add(caller);
+              return request[0] == RESERVES[0]
+                  ? caller.reserveAnswer(MIB).thenCompose(room -> new CompletableFuture<>())
+                  : completedFuture(HELLO);
+            });
     Address holder =
         transport
             .listen(new Address("127.0.0.1", 0), PortSecurity.LOOPBACK_ONLY, holds, MIB)

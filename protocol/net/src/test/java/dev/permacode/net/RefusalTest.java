@@ -50,10 +50,11 @@ class RefusalTest {
 
   private Address listen(String host, PortSecurity security) {
     Service echo =
-        (caller, request) -> {
-          served.add(caller.role());
-          return CompletableFuture.completedFuture(request);
-        };
+        Service.whole(
+            (caller, request) -> {
+              served.add(caller.role());
+              return CompletableFuture.completedFuture(request);
+            });
     return as(null).listen(new Address(host, 0), security, echo, 1 << 20).address();
   }
 

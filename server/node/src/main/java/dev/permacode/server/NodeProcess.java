@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -110,7 +111,8 @@ public final class NodeProcess implements AutoCloseable {
               RaftConsensus consensus =
                   RaftConsensus.start(setup, scheduler, transport, catalogDisk, machine);
               started.push(consensus);
-              services.put(RaftConsensus.SERVICE, (_, request) -> consensus.handle(request));
+              services.put(
+                  RaftConsensus.SERVICE, Service.whole((_, request) -> consensus.handle(request)));
               return consensus;
             });
     // The log stops first, so that it applies nothing to a node that has closed.
@@ -137,7 +139,7 @@ public final class NodeProcess implements AutoCloseable {
     return folder;
   }
 
-  private CompletableFuture<byte[]> route(Caller caller, byte[] request) {
+  private CompletableFuture<List<byte[]>> route(Caller caller, byte[] request) {
     if (request.length == 0) {
       throw PermacodeException.invalid("The request is empty.");
     }

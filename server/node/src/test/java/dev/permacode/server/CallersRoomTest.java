@@ -2,6 +2,7 @@ package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Head;
@@ -65,7 +66,10 @@ class CallersRoomTest implements Caller {
 
   private CompletableFuture<Reply> send(Request<?> request) {
     byte[] message = new Envelope(Envelope.ANY_CLUSTER, Envelope.ANY_NODE, 0, request).encode();
-    return nodes.node(0).handle(this, message).thenApply(reply -> Codec.decode(Reply.class, reply));
+    return nodes
+        .node(0)
+        .handle(this, message)
+        .thenApply(reply -> Codec.decode(Reply.class, Bytes.joined(reply)));
   }
 
   private CompletableFuture<String> ask(Request<?> request) {

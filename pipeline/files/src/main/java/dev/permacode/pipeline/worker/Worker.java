@@ -16,6 +16,7 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.net.NettyServer;
 import dev.permacode.net.NettyTransport;
+import dev.permacode.net.Service;
 import dev.permacode.pipeline.support.IdleHeap;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.Pipeline;
@@ -96,7 +97,10 @@ public final class Worker implements AutoCloseable {
     catalog = new CatalogClient(scheduler, transport, settings.cluster);
     server =
         transport.listen(
-            settings.listen, settings.security, this::handle, settings.memoryBytes / 8);
+            settings.listen,
+            settings.security,
+            Service.whole(this::handle),
+            settings.memoryBytes / 8);
     timers.execute(this::announce);
     var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 5, 5, TimeUnit.SECONDS);
   }

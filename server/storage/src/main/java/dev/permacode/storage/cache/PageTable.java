@@ -23,9 +23,6 @@ final class PageTable {
   private static final int PAGES_PER_LOCKING = 64;
   private static final int MAX_FRAMES = 1 << 28;
 
-  /** A load that adds a tenth to a half-full cache then finds all of its memory ready. */
-  private static final int FRAMES_PER_PREPARED = 16;
-
   private final Memory memory;
   private final int capacity;
   private final EvictionOrder order;
@@ -89,7 +86,7 @@ final class PageTable {
       taken = order.everTaken();
     }
     int held = capacity - room(Tier.SPARE);
-    int wanted = Math.min(capacity, held + Math.min(held / 4, capacity / FRAMES_PER_PREPARED));
+    int wanted = Math.min(capacity, held + Math.min(held / 4, share(Tier.SPARE)));
     memory.prepare(startOf(taken + 1), (long) (wanted - taken) * PAGE_BYTES);
   }
 

@@ -578,3 +578,8 @@ To tell those apart the catalog would have to store which process it had admitte
 Sparing the last such node would have lost the case, and always giving current addresses would have stopped testing stale ones. With only this change, both seeds pass at c64d2abd.
 
 The rarest requirement, `LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS`, was met by 33 of the 3,000.
+
+### Fresh seeds after those fixes
+
+Seed 6102840 failed at 5a36901e: a move stood still for minutes. After a `Chase` in vain the leader lets loads run for three times as long, with no bound, and its clock had stepped by 133 s during one.
+A paused leader that kept the lead would so have held up that dictionary's moves, rescues too. The rest is now 15 s at most, and `ChaseTest` fails without that.

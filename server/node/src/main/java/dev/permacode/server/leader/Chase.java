@@ -39,7 +39,9 @@ final class Chase {
       Duration spent = scheduler.since(start);
       if (rounds == MOST_ROUNDS || spent.compareTo(patience) >= 0) {
         patience = Collections.min(List.of(patience.multipliedBy(2), LONGEST_PATIENCE));
-        rest = new Deadline(scheduler, spent.multipliedBy(REST));
+        // This process may have stood still for most of it.
+        Duration inVain = Collections.min(List.of(spent, LONGEST_PATIENCE));
+        rest = new Deadline(scheduler, inVain.multipliedBy(REST));
         return;
       }
     }

@@ -23,7 +23,7 @@ final class DiskQueue {
   /** Keeps the disk busy, since such reads are large. */
   private static final int BACKGROUND_DEPTH = 4;
 
-  /** A priority that has been passed over so often gets one read, so nothing starves. */
+  /** A priority is passed over at most so often for each turn that it takes, so nothing starves. */
   private static final int MOST_PASSED_OVER = 128;
 
   /** While higher work is at the disk, a write is followed by so many times as long a rest. */
@@ -32,7 +32,12 @@ final class DiskQueue {
   private static final Duration LONGEST_REST = Duration.ofMillis(250);
 
   /** One read or write. */
-  record Operation(int bytesRead, Runnable work) {}
+  record Operation(int bytesRead, Runnable work) {
+    /** A check's read of a megabyte would otherwise take a sixth of the disk from a load. */
+    int turns() {
+      return Math.max(1, Math.ceilDiv(bytesRead, ReadPlan.MAX_BYTES));
+    }
+  }
 
   private record Job(Operation operation, Lane lane, CompletableFuture<Boolean> done) {}
 
@@ -41,10 +46,15 @@ final class DiskQueue {
     final int depth;
     int running;
     int passedOver;
+    int turnsLastTaken = 1;
     long ended;
 
     Lane(int depth) {
       this.depth = depth;
+    }
+
+    boolean isOverdue() {
+      return passedOver >= MOST_PASSED_OVER * turnsLastTaken;
     }
 
     boolean keepsDiskBusy() {
@@ -74,7 +84,7 @@ final class DiskQueue {
     Lane lane = Objects.requireNonNull(lanes.get(priority));
     List<Job> jobs =
         batch.stream().map(each -> new Job(each, lane, new CompletableFuture<>())).toList();
-    if (jobs.size() == 1 && startAtOnce(lane)) {
+    if (jobs.size() == 1 && startAtOnce(jobs.getFirst())) {
       perform(jobs.getFirst());
     } else if (!jobs.isEmpty()) {
       enqueue(jobs, lane);
@@ -119,10 +129,10 @@ final class DiskQueue {
         .sum();
   }
 
-  private synchronized boolean startAtOnce(Lane lane) {
-    boolean starts = waiting == 0 && mayStart(lane);
+  private synchronized boolean startAtOnce(Job job) {
+    boolean starts = waiting == 0 && mayStart(job.lane);
     if (starts) {
-      noteStart(lane);
+      noteStart(job);
     }
     return starts;
   }
@@ -176,7 +186,7 @@ final class DiskQueue {
       chosen.batches.add(batch);
     }
     waiting--;
-    noteStart(chosen);
+    noteStart(job);
     return job;
   }
 
@@ -185,7 +195,7 @@ final class DiskQueue {
     for (Lane higher : lanes.values()) {
       if (higher == lane) {
         break;
-      } else if (higher.keepsDiskBusy() && lane.passedOver < MOST_PASSED_OVER) {
+      } else if (higher.keepsDiskBusy() && !lane.isOverdue()) {
         return false;
       } else if (higher.running > 0 || !higher.batches.isEmpty()) {
         limit = 1;
@@ -194,10 +204,11 @@ final class DiskQueue {
     return running < depth && lane.running < limit;
   }
 
-  private void noteStart(Lane started) {
+  private void noteStart(Job job) {
     lanes.values().forEach(lane -> lane.passedOver += lane.batches.isEmpty() ? 0 : 1);
-    started.passedOver = 0;
-    started.running++;
+    job.lane.passedOver = 0;
+    job.lane.turnsLastTaken = job.operation.turns();
+    job.lane.running++;
     running++;
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskQueueTest {
   /** Runs tasks in order of arrival, whenever someone waits. */
@@ -92,6 +93,16 @@ class DiskQueueTest {
     scheduler.execute(() -> run('u', 100, Priority.UPKEEP));
     run('A', 1000, Priority.LOAD);
     assertThat(order.substring(0, 1000).replace("A", "")).hasSizeBetween(5, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {256, 1024, 4096})
+  void longerReadsWinUpkeepNoMoreOfTheDisk(int kib) {
+    Operation check = new Operation(kib << 10, () -> order.append('u'));
+    scheduler.execute(() -> queue.run(Collections.nCopies(200, check), Priority.UPKEEP));
+    run('A', 128 * 128, Priority.LOAD);
+    int checks = order.substring(0, order.lastIndexOf("A")).replace("A", "").length();
+    assertThat(checks * kib).isBetween(31 << 10, 32 << 10);
   }
 
   @ParameterizedTest

@@ -8,8 +8,9 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Learns what the disk charges. It has a limit on operations and one on bytes, and while reads are
- * waiting it runs at one of them. So the best recent rate of each kind is taken for its limit. Not
- * thread-safe.
+ * waiting it runs at one of them. So the best recent rate of each kind is taken for its limit.
+ * Cloud volumes burst, so it learns only at the disk's usual speed, and starts afresh when that
+ * falls. Not thread-safe.
  */
 final class DiskRates {
   /** A common cloud volume: 125 MiB and 3,000 operations a second. */
@@ -21,11 +22,34 @@ final class DiskRates {
   private static final int READS_PER_SAMPLE = 256;
   private static final int SAMPLES = 16;
 
+  /** Noise leaves two samples of one disk closer than this. See journal/aged-hours.md. */
+  private static final double CLEARLY_SLOWER = 1.5;
+
+  /** More than one pause can slow. */
+  private static final int SAMPLES_THAT_SHOW_A_CHANGE = 3;
+
+  /** So long that a moment's burst at the start of each load hardly moves the usual rates. */
+  private static final double NANOS_REMEMBERED = 8e9;
+
   /** Rates for each nanosecond. */
-  private record Sample(double operations, double bytes) {}
+  private record Sample(double operations, double bytes) {
+    /** Shorter or longer reads would lower only one of the rates. */
+    boolean isOfASlowerDiskThan(Sample other) {
+      return CLEARLY_SLOWER * operations < other.operations && CLEARLY_SLOWER * bytes < other.bytes;
+    }
+
+    Sample towards(Sample other, double share) {
+      return new Sample(
+          operations + share * (other.operations - operations),
+          bytes + share * (other.bytes - bytes));
+    }
+  }
 
   private final Queue<Sample> samples = new ArrayDeque<>();
   private int bytesPerOperation = FIRST_GUESS;
+  private Sample usual = new Sample(0, 0);
+  private double nanosOfUsual;
+  private int slowInARow;
   private long startNanos;
   private int reads = -1;
   private long bytes;
@@ -50,6 +74,27 @@ final class DiskRates {
   }
 
   private void add(Sample sample) {
+    if (sample.isOfASlowerDiskThan(usual)) {
+      if (++slowInARow < SAMPLES_THAT_SHOW_A_CHANGE) {
+        return;
+      }
+      // Reads are as long as the figure makes them, so they would never show that it is wrong.
+      bytesPerOperation = FIRST_GUESS;
+      samples.clear();
+      nanosOfUsual = 0;
+    }
+    slowInARow = 0;
+    double nanos = READS_PER_SAMPLE / sample.operations;
+    nanosOfUsual = Math.min(NANOS_REMEMBERED, nanosOfUsual) + nanos;
+    usual = usual.towards(sample, nanos / nanosOfUsual);
+    if (usual.isOfASlowerDiskThan(sample)) {
+      samples.clear();
+    } else {
+      learnFrom(sample);
+    }
+  }
+
+  private void learnFrom(Sample sample) {
     samples.add(sample);
     if (samples.size() > SAMPLES) {
       samples.remove();

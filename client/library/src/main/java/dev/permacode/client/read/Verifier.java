@@ -42,7 +42,10 @@ public final class Verifier {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration PATIENCE_PER_STRING = Duration.ofNanos(100_000);
-  private static final Duration PATIENCE_PER_BYTE = Duration.ofNanos(200);
+
+  /** While loads fill a common disk, each of its checks gets about 2 MB a second. */
+  private static final Duration PATIENCE_PER_BYTE = Duration.ofNanos(500);
+
   private static final int FILES_AT_A_NODE = 2;
 
   private final ShardMap shardMap;

@@ -25,7 +25,7 @@ Neither column is the real job's. A rig's writer has a fiftieth of the rows, so 
 **Both goals are still missed, by 2 and 3%, because of the disk.** Such a warm hour ends at most 0.6 s after its busiest disk could. The worst hour makes 47,600 reads, where [the floor](cache.md#the-floor) is 46,000, or 15.3 s.
 What could be saved is small, and was not built. Ending a read before its group of 256 keys ends is worth 1.5%, and risks a second read. Halving the cache's room for lookups is worth about 2% of a steady hour, at pinned reads' cost. Both were worked out.
 
-**Beside `verify` the goal of 1.2 times is missed.** In the slow hours a node read 3,100 to 3,400 MB, against 2,600 to 2,700 in the quick ones and 2,030 alone. That was not traced.
+**Beside `verify` the goal of 1.2 times was missed.** In the slow hours a node read 3,100 to 3,400 MB, against 2,600 to 2,700 in the quick ones and 2,030 alone. [Both causes](#the-busy-hour-traced) are now fixed.
 A background read keeps its full size in the rig, so it holds the disk fifty times as long as a real one would. **Beside a merge** the median is 1.15 times cold and 1.19 warm, and the worst 1.26.
 
 ## Failures
@@ -68,4 +68,52 @@ The last four hours at two years look the same, on the busiest disk. The likely 
 **It can also stick at full size.** The figure changes only if recent reads lie on both sides of it. In a unit test, long reads during a burst set it to 255 KiB, and 20,000 reads of 80 KiB on the slow disk left it there.
 
 4c2e8261 forgets the figure once three samples in a row are under half of both limits, and passes that test. It was removed, since no run showed a gain. Merging hours, an uncapped `verify` and an uncapped replay
-each failed to bring the slow hours back, and the rig's hours give too few samples for the rule to act soon. It needs a trial on a volume that really bursts.
+each failed to bring the slow hours back, and the rig's hours give too few samples for the rule to act soon.
+
+## The busy hour, traced
+
+A copy of `DiskQueue` logged each operation's priority, length and end, and the figure. There were two causes, both the product's. The runs are a year old, on 6 cores that also ran builds and tests, with the trace on in both versions.
+
+### A turn was one read, however long
+
+Upkeep gets one read in 128, so that it can't starve. A check reads a megabyte, and a load 43 KB. In a busy hour a node's 950 reads let 7 of those pass, which is 18% more bytes, at any `--shrink`.
+
+A read now takes a turn for each 256 KiB, as cloud volumes count it. By itself, in turns, the busy hour went from 19.9, 20.1 and 19.9 s to 18.5, 19.8 and 18.5. In the 19.8, two nodes had the wrong price.
+
+It costs `verify` its speed while loads fill the disk: about 5 MB a second in place of 20, worked out. Its patience rose from 200 to 500 ns a byte, so it also waits longer for a node that never answers.
+The rest of the gap is one or two such turns, and the reads under way when the load arrives, each of which holds the rig's disk for 0.4 s.
+
+### The price came from the start
+
+A node warms its cache before the rig caps its disk. That often leaves one sample, of 90,000 to 360,000 reads a second and about 60 or 80 KiB each. It beats all later ones on both rates, so their ratio is only its reads' length.
+It does nothing until a sample has reads *shorter* than the figure, as a steady or merging hour's are. The figure then jumps to 60 or 80, and plans make reads that long, which seem to confirm it.
+The earlier guess, a merge between hours, was wrong. A volume that starts with burst credit does the same as the rig.
+
+`--kinds merging,worst,busy --hours 1` showed it in three runs of three. These are in turns, and the new version has both changes. Only the price matters to `worst`.
+
+| Seconds | Before (76680ac4) | After |
+|---|---|---|
+| Merging | 7.4, 7.7, 7.4 | 7.7, 8.5, 6.9 |
+| Then worst | 24.5, 23.9, 20.7 | 17.5, 19.0, 17.4 |
+| Its busiest disk's MB | 3,075, 2,983, 2,629 | 2,117, 2,153, 2,074 |
+| Then busy | 27.2, 25.9, 22.3 | 18.6, 19.1, 18.8 |
+
+**The rule.** Another length of read lowers only one rate, so a sample that is 1.5 times off on *both* is of another disk. `DiskRates` keeps the usual rates of its last 8 s at a limit.
+It learns nothing from a faster sample until that speed is usual, and starts afresh after three slower ones in a row.
+
+The rig has at most three samples an hour, and a real node 180. So rules were compared in a model at full size: five rounds of plans an hour, whose reads follow the figure, and 3% of noise in a sample's time.
+These are the mean seconds of hours 5 to 12, over ten seeds. They are not measurements.
+
+| Operations and MiB a second | Before | 4c2e8261 | No window, and afresh under 0.8 of the best rates | Chosen |
+|---|---|---|---|---|
+| 3,000 and 125 | 16.2 | 16.2 | 16.1 | 16.2 |
+| That, after four hours at 250 MiB | 17.3 | 16.4 | 16.3 | 16.4 |
+| That, after four at 1,000 | 42.3 | 16.8 | 16.8 | 16.8 |
+| That, after four at 16,000 operations | 17.6 | 16.4 | 16.2 | 16.4 |
+| 16,000 and 125, three times as fast for each hour's first 0.5 s | 5.3 | 7.5 | 7.7 | 5.3 |
+| 3,000 and 500, with 10% of noise | 9.2 | 9.2 | 15.4 | 9.3 |
+| 500 and 100, after four at 3,500 and 170 | 57.6 | 58.7 | | 58.7 |
+
+Rules that compare with the *best* sample forget a good figure at every short burst. Only dropping the faster samples left the third row at 42.3, and lowering the figure by a third in place of starting afresh gave 21.6.
+
+**Still open.** No volume that really bursts was tried. A burst of bytes alone, too short to become usual, can still raise the figure if it meets long reads.

@@ -13,7 +13,7 @@ filled only by misses of 4 KiB, spent room on the two thirds of the replicas tha
 | `EvictionOrder` | Up to 61/64 is *kept*, at least 1/32 is for pages *asked* for, and 1/64 for *spare* ones | Merges and copies push out nothing that lookups use, and lookups nothing that the next load needs |
 | `Warming` | Says what is kept: the served shards' indexes, then their newest strings. It runs at the start, and after files change | One rule covers restarts, merges and moves |
 | `ReadPlan`, `DiskRates` | Closes gaps, smallest first, until operations and bytes take equally long. The rate between them is learnt, within 4 to 256 KiB | A volume has two limits, and the tighter decides. A dense batch becomes a scan with no special case |
-| `DiskQueue` | At most 32 reads and writes at the disk. Loads and reads take turns, then repair, then upkeep, which gets one read in 128 at worst | A lone read doesn't wait for a load's thousands |
+| `DiskQueue` | At most 32 reads and writes at the disk. Loads and reads take turns, then repair, then upkeep, which gets 256 KiB for each 128 reads at worst | A lone read doesn't wait for a load's thousands |
 
 A page is checked as it is copied out. One that fails is read again, so a flipped bit costs one read. A node can now also write a damaged file again from its cache.
 
@@ -175,6 +175,6 @@ The sizes of searches and merges are estimates. Pinned reads, repairs and slabs'
 - Three of a node's 16 shards are searched twice, since their first searches start before all writers have arrived. Reading to the end of 256 keys costs another 1.5%.
 - Pairs are lost at a restart, and all of a dictionary's at any erasure. A backfill of old strings pushes them out.
 - A stand-in's shards are not kept, however long it serves them.
-- `DiskRates` learns only from 256 queued reads in a row, which the rig's small nodes seldom have. Its first guess is the rig's disk. It corrects a figure only if it sees reads on both sides of it.
+- `DiskRates` learns only from 256 queued reads in a row, which the rig's small nodes seldom have. Its first guess is the rig's disk. It corrects a figure only if it sees reads on both sides of it, or [the disk slows](aged-hours.md#the-price-came-from-the-start).
 - A merge reads its slabs' contents at a load's rank.
 - A search that must build a run or check a slab reads as upkeep does, and so waits behind other searches.

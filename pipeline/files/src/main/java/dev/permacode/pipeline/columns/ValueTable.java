@@ -1,7 +1,6 @@
 package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
@@ -59,13 +58,10 @@ public final class ValueTable {
   private final int count;
 
   /** By rank. Those before the first that is held have been spilled. */
-  private final Strings[] parts;
+  private final HeldValues[] parts;
 
   private int firstHeld;
   private final int[] waveOfPart;
-
-  /** For each part, the length of all of its values, which spares a miss; or else 0. */
-  private final int[] commonLengths;
 
   /** By wave. */
   private final Map<Piece, List<SpilledValues>> spilled = new ConcurrentHashMap<>();
@@ -75,9 +71,8 @@ public final class ValueTable {
     this.pieces = pieces;
     this.order = order;
     this.count = count;
-    parts = new Strings[Math.ceilDiv(count, PART_CODES)];
+    parts = new HeldValues[Math.ceilDiv(count, PART_CODES)];
     waveOfPart = new int[parts.length];
-    commonLengths = new int[parts.length];
   }
 
   /** Reads the columns. Null if the table would not pay, or has too little memory or disk. */
@@ -149,9 +144,8 @@ public final class ValueTable {
                 .fetch(first, Math.min(PART_CODES, count - first), partBytes)
                 .ifPresentOrElse(
                     values -> {
-                      parts[part] = values;
-                      commonLengths[part] = commonLengthOf(values);
-                      room.addAndGet(-values.bytes().length - 4L * values.offsets().length);
+                      parts[part] = new HeldValues(values);
+                      room.addAndGet(-parts[part].memoryBytes());
                     },
                     () -> room.set(-1));
           }
@@ -161,14 +155,6 @@ public final class ValueTable {
       end++;
     }
     return end;
-  }
-
-  private static int commonLengthOf(Strings values) {
-    int differing = 0;
-    for (int i = 0; i < values.count(); i++) {
-      differing |= values.length(i) ^ values.length(0);
-    }
-    return differing == 0 ? values.length(0) : 0;
   }
 
   private void spill(Piece piece, int firstRank, int limit, Spool spool)
@@ -220,7 +206,7 @@ public final class ValueTable {
       for (int row = from; row < end && values.totalBytes() < Batches.BYTES; ) {
         int step = Math.min(STEP_ROWS, end - row);
         order.findRanks(codes, row, step, ranks);
-        locate(step);
+        bringIntoCache(step);
         for (int i = 0; i < step && values.totalBytes() < Batches.BYTES; i++) {
           add(codes[row++], i);
         }
@@ -232,35 +218,24 @@ public final class ValueTable {
       int part = ranks[i] >> PART_BITS;
       if (code != Codes.NONE && part < firstHeld) {
         waves.get(waveOfPart[part]).addNextTo(values);
-      } else if (code == Codes.NONE || parts[part].isNull(ranks[i] & (PART_CODES - 1))) {
+      } else if (code == Codes.NONE) {
         values.addNull();
       } else {
-        addInWords(parts[part].bytes(), starts[i], ends[i] - starts[i]);
+        parts[part].addTo(values, ranks[i] & (PART_CODES - 1));
       }
     }
 
-    /** A bulk copy loads whole vectors, and would wait for bytes that were not fetched. */
-    private void addInWords(byte[] source, int start, int length) {
-      int at = values.append(length);
-      byte[] target = values.bytes();
-      for (int done = 0; done < length; done += Long.BYTES) {
-        Bytes.setLong(target, at + done, Bytes.getLong(source, start + done));
-      }
-    }
-
-    /** It also brings them into the cache, in tight loops whose misses overlap. */
-    private void locate(int step) {
+    /** In tight loops whose misses overlap. */
+    private void bringIntoCache(int step) {
       for (int i = 0; i < step; i++) {
         int rank = Math.max(ranks[i], firstHeld * PART_CODES);
         int index = rank & (PART_CODES - 1);
-        int length = commonLengths[rank >> PART_BITS];
-        starts[i] = length > 0 ? index * length : parts[rank >> PART_BITS].start(index);
-        ends[i] = length > 0 ? starts[i] + length : parts[rank >> PART_BITS].start(index + 1);
+        starts[i] = parts[rank >> PART_BITS].placeOf(index);
+        ends[i] = parts[rank >> PART_BITS].placeOf(index + 1);
       }
       int sum = 0;
       for (int i = 0; i < step; i++) {
-        byte[] bytes = parts[Math.max(ranks[i] >> PART_BITS, firstHeld)].bytes();
-        sum += bytes[starts[i]] + bytes[ends[i]];
+        sum += parts[Math.max(ranks[i] >> PART_BITS, firstHeld)].fetch(starts[i], ends[i]);
       }
       // Only so that the loop stays.
       ends[STEP_ROWS] = sum;

@@ -6,13 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Values that will be read at random. Where it takes no more memory than their offsets, each has a
- * <em>cell</em> of one width that starts with its length, which spares a miss of the cache.
+ * <em>cell</em> of one width, which spares a miss of the cache.
  */
 final class HeldValues {
   private static final int NULL = -1;
+  private static final int LEAST_COPIED = 2 * Long.BYTES;
 
   private final byte[] bytes;
   private final int width;
+
+  /** 1 if a cell starts with its value's length, and 0 if every value fills its cell. */
+  private final int header;
 
   /** Null if they are in cells. */
   private final @Nullable Strings list;
@@ -23,11 +27,14 @@ final class HeldValues {
     for (int i = 0; i < count; i++) {
       longest = Math.max(longest, values.length(i));
     }
-    width = 1 + longest;
-    boolean suitsCells =
-        longest <= Byte.MAX_VALUE && (width - Integer.BYTES) * count <= values.totalBytes();
-    list = suitsCells ? null : values;
-    bytes = suitsCells ? cellsOf(values, width) : values.bytes();
+    long padding = (long) longest * count - values.totalBytes();
+    boolean areEven = padding == 0 && values.nullCount() == 0;
+    boolean pads =
+        !areEven && longest <= Byte.MAX_VALUE && padding + count <= (long) Integer.BYTES * count;
+    header = pads ? 1 : 0;
+    width = header + longest;
+    list = areEven || pads ? null : values;
+    bytes = pads ? cellsOf(values, width) : values.bytes();
   }
 
   private static byte[] cellsOf(Strings values, int width) {
@@ -47,14 +54,21 @@ final class HeldValues {
     return list == null ? index * width : list.start(index);
   }
 
-  /** A tight loop of this brings many values into the cache at once. The sum means nothing. */
+  /** Brings into the cache both ends of what {@link #addTo} reads. The sum means nothing. */
   int fetch(int place, int nextPlace) {
-    return bytes[place] + bytes[nextPlace];
+    return bytes[place] + bytes[Math.max(place + LEAST_COPIED, nextPlace + Long.BYTES - 1)];
+  }
+
+  private int lengthOf(int index) {
+    if (list != null) {
+      return list.isNull(index) ? NULL : list.length(index);
+    }
+    return header == 0 ? width : bytes[index * width];
   }
 
   void addTo(Strings into, int index) {
-    int start = list == null ? index * width + 1 : list.start(index);
-    int length = list == null ? bytes[start - 1] : list.isNull(index) ? NULL : list.length(index);
+    int start = placeOf(index) + header;
+    int length = lengthOf(index);
     if (length == NULL) {
       into.addNull();
       return;
@@ -64,7 +78,7 @@ final class HeldValues {
     // A bulk copy loads whole vectors, and would wait for bytes that were not fetched.
     Bytes.setLong(target, at, Bytes.getLong(bytes, start));
     Bytes.setLong(target, at + Long.BYTES, Bytes.getLong(bytes, start + Long.BYTES));
-    for (int done = 2 * Long.BYTES; done < length; done += Long.BYTES) {
+    for (int done = LEAST_COPIED; done < length; done += Long.BYTES) {
       Bytes.setLong(target, at + done, Bytes.getLong(bytes, start + done));
     }
   }

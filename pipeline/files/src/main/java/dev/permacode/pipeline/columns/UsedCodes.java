@@ -10,6 +10,9 @@ final class UsedCodes {
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int STEP_ROWS = 256;
 
+  /** After an array's compact header of 12 bytes, this keeps each pair in one line of memory. */
+  private static final int FIRST = 1;
+
   private final Snapshot snapshot;
   private final long firstCode;
 
@@ -19,7 +22,7 @@ final class UsedCodes {
   UsedCodes(Snapshot snapshot) {
     this.snapshot = snapshot;
     this.firstCode = snapshot.firstCode();
-    this.pairs = new int[Math.toIntExact(bytesFor(snapshot) / Integer.BYTES)];
+    this.pairs = new int[FIRST + Math.toIntExact(bytesFor(snapshot) / Integer.BYTES)];
   }
 
   static long bytesFor(Snapshot snapshot) {
@@ -52,7 +55,7 @@ final class UsedCodes {
   }
 
   private int pairOf(long index) {
-    return (int) Math.min(pairs.length - 2, (index >>> 5) << 1);
+    return (int) Math.min(pairs.length - 2, FIRST + ((index >>> 5) << 1));
   }
 
   private int words() {
@@ -63,8 +66,8 @@ final class UsedCodes {
   long count() {
     long count = 0;
     for (int word = 0; word < words(); word++) {
-      pairs[2 * word + 1] = (int) count;
-      count += Integer.bitCount(pairs[2 * word]);
+      pairs[FIRST + 2 * word + 1] = (int) count;
+      count += Integer.bitCount(pairs[FIRST + 2 * word]);
     }
     return count;
   }
@@ -76,7 +79,7 @@ final class UsedCodes {
     }
     long[] codes = new long[count];
     for (int next = firstRankIn(word) - firstRank; next < count; word++) {
-      for (int bits = pairs[2 * word]; bits != 0 && next < count; bits &= bits - 1) {
+      for (int bits = pairs[FIRST + 2 * word]; bits != 0 && next < count; bits &= bits - 1) {
         codes[Math.max(0, next++)] =
             firstCode + (long) word * Integer.SIZE + Integer.numberOfTrailingZeros(bits);
       }
@@ -85,7 +88,7 @@ final class UsedCodes {
   }
 
   private int firstRankIn(int word) {
-    return pairs[2 * word + 1];
+    return pairs[FIRST + 2 * word + 1];
   }
 
   /** A row with no code gets rank 0. */
@@ -98,7 +101,7 @@ final class UsedCodes {
     for (int i = 0; i < count; i++) {
       long index = Math.max(0, codes[from + i] - firstCode);
       int word = (int) (index >> 5);
-      int upToOwn = pairs[2 * word] << ~(int) index;
+      int upToOwn = pairs[FIRST + 2 * word] << ~(int) index;
       ranks[i] += Integer.bitCount(upToOwn << 1);
       unknown |= ~upToOwn & (int) (-codes[from + i] >> 63);
     }

@@ -87,7 +87,13 @@ final class VectorHash implements Kernels.Hashing {
     int[] others = OTHERS.get();
     for (int first = from; first < to; first += STEP) {
       int count = Math.min(STEP, to - first);
-      int left = toWords(strings.bytes(), strings.offsets(), first, count, words, others);
+      int length = Math.clamp(strings.length(first), SHORTEST, LONGEST);
+      int left = 0;
+      if (strings.allHaveLength(first, first + count, length)) {
+        evenToWords(strings.bytes(), strings.start(first), length, count, words);
+      } else {
+        left = toWords(strings.bytes(), strings.offsets(), first, count, words, others);
+      }
       if (left < count) {
         transpose(words, count);
         firstProduct(words, count);
@@ -119,6 +125,16 @@ final class VectorHash implements Kernels.Hashing {
       left += ((length - SHORTEST) | (LONGEST - length)) >>> 31;
     }
     return left;
+  }
+
+  private static void evenToWords(byte[] bytes, int start, int length, int count, long[] words) {
+    var sources = load(SOURCES, length * WIDTH);
+    LongVector ofString = load(OF_STRING, 0);
+    LongVector lastWord = sources.reinterpretAsLongs().and(load(OF_LENGTH, 0));
+    for (int i = 0, at = start; i < count; i++, at += length) {
+      LongVector own = sources.selectFrom(load(bytes, at)).reinterpretAsLongs().and(ofString);
+      own.or(lastWord).intoArray(words, i * LANES);
+    }
   }
 
   private static void transpose(long[] words, int count) {

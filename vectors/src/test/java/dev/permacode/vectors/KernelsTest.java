@@ -91,6 +91,24 @@ class KernelsTest {
   }
 
   @Test
+  void hashesOfOneLength() {
+    for (int length = 0; length < 70; length++) {
+      KeyedHash hash = new KeyedHash(random.nextLong(), Long.SIZE);
+      Strings strings = Samples.strings(random, 203, "?".repeat(length), "\u00ff".repeat(length));
+      long[] hashes =
+          bothWays(
+              () -> {
+                long[] into = new long[strings.count()];
+                hash.ofRange(strings, 0, into.length, into, 0);
+                return into;
+              });
+      assertThat(hashes)
+          .isEqualTo(
+              IntStream.range(0, hashes.length).mapToLong(i -> hash.of(strings, i)).toArray());
+    }
+  }
+
+  @Test
   void hashesWithTheLargestKeys() {
     for (int trial = 0; trial < TRIALS; trial++) {
       long[] k =

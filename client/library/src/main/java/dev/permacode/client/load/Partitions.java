@@ -16,8 +16,6 @@ final class Partitions {
   /** So many blocks are fetched at once. */
   private static final int FETCHED_BLOCKS = 32;
 
-  private static final int WORDS_PER_LINE = 8;
-
   final byte[][] longKeys;
 
   private final Geometry geometry;
@@ -130,17 +128,13 @@ final class Partitions {
   }
 
   /**
-   * Java has no prefetch, but the misses of a tight loop of loads overlap. The sum means nothing.
+   * Java has no prefetch, but the misses of a tight loop of loads overlap. The processor fetches
+   * the rest of each block by itself. The sum means nothing.
    */
   private long fetch(int from, int to) {
     long sum = 0;
     for (int i = from; i < to; i++) {
-      long[] page = pageOf(blocks[i]);
-      int start = startOf(blocks[i]);
-      int last = start + wordsIn(blocks[i]) - 1;
-      sum += page[start] + page[last];
-      sum += page[Math.min(last, start + 2 * WORDS_PER_LINE)];
-      sum += page[Math.min(last, start + 4 * WORDS_PER_LINE)];
+      sum += pageOf(blocks[i])[startOf(blocks[i])];
     }
     return sum;
   }

@@ -74,7 +74,7 @@ final class Ranker {
     forEachInHand(first, end, step, this::mark);
     keptCount = countBits(mapWords);
     makeRoomToKeep(keptCount);
-    forEachInHand(first, end, step, this::rank);
+    forEachInHand(first, end, step, this::rank); for (int r = 0; r < keptCount; r += 1024) keep(r, Math.min(keptCount, r + 1024));
     forEachInHand(
         first, end, step, (start, stop, before) -> confirm(compare(start, stop, before), before));
     return mergeClashes();
@@ -153,14 +153,19 @@ final class Ranker {
   }
 
   private void rank(int from, int to, int before) {
-    for (int i = before + from; i < before + to; i++) {
-      ranks[i] = rankOf(ranks[i]);
-    }
+    int[] owners = finalRanks;
     for (int i = from; i < to; i++) {
-      int at = WORDS * ranks[before + i];
-      kept[at] = inHand[WORDS * i];
-      kept[at + 2] = inHand[WORDS * i + 2];
-      kept[at + 1] = inHand[WORDS * i + 1];
+      int rank = rankOf(ranks[i]);
+      ranks[i] = rank;
+      owners[rank] = i;
+    }
+  }
+  private void keep(int from, int to) {
+    for (int r = from; r < to; r++) {
+      int at = WORDS * finalRanks[r];
+      kept[WORDS * r] = inHand[at];
+      kept[WORDS * r + 2] = inHand[at + 2];
+      kept[WORDS * r + 1] = inHand[at + 1];
     }
   }
 

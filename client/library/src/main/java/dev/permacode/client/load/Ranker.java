@@ -74,9 +74,7 @@ final class Ranker {
     forEachInHand(first, end, step, this::mark);
     keptCount = countBits(mapWords);
     makeRoomToKeep(keptCount);
-    forEachInHand(first, end, step, this::rank); for (int r = 0; r < keptCount; r += 1024) keep(r, Math.min(keptCount, r + 1024));
-    forEachInHand(
-        first, end, step, (start, stop, before) -> confirm(compare(start, stop, before), before));
+    forEachInHand(first, end, step, (start, stop, before) -> { rank(start, stop, before); confirm(compare(start, stop, before), before); });
     return mergeClashes();
   }
 
@@ -131,8 +129,9 @@ final class Ranker {
   private void mark(int from, int to, int before) {
     for (int i = from; i < to; i++) {
       int bit = bitOf(inHand[WORDS * i]);
-      ranks[before + i] = bit;
-      map[bit >>> 5] |= 1L << (bit & 31);
+      long word = map[bit >>> 5];
+      ranks[before + i] = bit << 1 | ((int) word >>> bit & 1);
+      map[bit >>> 5] = word | 1L << (bit & 31);
     }
   }
 
@@ -152,27 +151,32 @@ final class Ranker {
     return (int) (word >>> 32) + Integer.bitCount((int) word << ~bit) - 1;
   }
 
-  private void rank(int from, int to, int before) {
-    int[] owners = finalRanks;
+  private final int[] firsts = new int[1025], later = new int[1025]; int laterCount;
+  private int split(int from, int to, int before) {
+    int n = 0;
     for (int i = from; i < to; i++) {
-      int rank = rankOf(ranks[i]);
-      ranks[i] = rank;
-      owners[rank] = i;
+      int mark = ranks[before + i];
+      ranks[before + i] = rankOf(mark >>> 1);
+      later[n] = i; firsts[i - from - n] = i;
+      n += mark & 1;
     }
+    return n;
   }
-  private void keep(int from, int to) {
-    for (int r = from; r < to; r++) {
-      int at = WORDS * finalRanks[r];
-      kept[WORDS * r] = inHand[at];
-      kept[WORDS * r + 2] = inHand[at + 2];
-      kept[WORDS * r + 1] = inHand[at + 1];
+  private void rank(int from, int to, int before) {
+    laterCount = split(from, to, before);
+    for (int k = 0, n = to - from - laterCount; k < n; k++) {
+      int i = firsts[k];
+      int at = WORDS * ranks[before + i];
+      kept[at] = inHand[WORDS * i];
+      kept[at + 2] = inHand[WORDS * i + 2];
+      kept[at + 1] = inHand[WORDS * i + 1];
     }
   }
 
   /** Lists the slots that differ from the one that has their rank. */
   private int compare(int from, int to, int before) {
     differing = 0;
-    for (int i = from; i < to; i++) {
+    for (int k = 0, n = laterCount; k < n; k++) { int i = later[k];
       int at = WORDS * ranks[before + i];
       if (kept[at] != inHand[WORDS * i]
           || kept[at + 2] != inHand[WORDS * i + 2]

@@ -54,7 +54,7 @@ final class VectorSnappy {
   private final int[] tags = new int[MOST_TAGS];
   private final int[] sources = new int[MOST_TAGS];
   private final int[] targets = new int[MOST_TAGS];
-  private final int[] far = new int[MOST_TAGS];  private int in;
+  private int in;
   private int out;
 
   long expand(byte[] block, int from, int end, byte[] area, int at, int size) {
@@ -133,7 +133,7 @@ final class VectorSnappy {
    * Turns distances into sources, and sizes into targets. A source gets a sign if one plain move
    * won't do: the tag is long, overlaps itself, or is invalid.
    */
-  private void place(int count, int input, int output, int[] sources, int[] targets) {
+  private static void place(int count, int input, int output, int[] sources, int[] targets) {
     IntVector ins = IntVector.broadcast(INTS, input);
     IntVector outs = IntVector.broadcast(INTS, output);
     IntVector top = IntVector.broadcast(INTS, LANES - 1);
@@ -159,7 +159,7 @@ final class VectorSnappy {
           distance.sub(length).blend(0, isLiteral).or(length.add(Integer.MAX_VALUE - MOVE));
       IntVector source = target.blend(ins.add(before.lanewise(LSHR, 16)), isLiteral).sub(distance);
       source.or(odd.and(Integer.MIN_VALUE)).intoArray(sources, at);
-      target.intoArray(targets, at); source.blend(0, length.lt(5)).intoArray(far, at);
+      target.intoArray(targets, at);
       IntVector all = top.selectFrom(sum);
       outs = outs.add(all.and(0xFFFF));
       ins = ins.add(all.lanewise(LSHR, 16));
@@ -167,13 +167,14 @@ final class VectorSnappy {
   }
 
   /** Each move writes too much, and the next writes over that. Returns the first odd tag. */
-  private int move(byte[] area, int[] sources, int[] targets, int from, int count) {
-    int tag = from; int[] far = this.far;
+  private static int move(byte[] area, int[] sources, int[] targets, int from, int count) {
+    int tag = from;
     for (;
         tag < count && Integer.compareUnsigned(sources[tag], area.length - (MOVE - 1)) < 0;
         tag++) {
-int first = dev.permacode.core.Bytes.getInt(area, sources[tag]); int t = targets[tag];
-MOVED.cast(ByteVector.fromArray(ByteVector.SPECIES_256, area, far[tag])).intoArray(area, t); dev.permacode.core.Bytes.setInt(area, t, first);
+      MOVED
+          .cast(ByteVector.fromArray(ByteVector.SPECIES_256, area, sources[tag]))
+          .intoArray(area, targets[tag]);
     }
     return tag;
   }

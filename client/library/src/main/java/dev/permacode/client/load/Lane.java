@@ -106,7 +106,7 @@ final class Lane {
       partitionOfBlock = Arrays.copyOf(partitionOfBlock, 2 * nextBlock + to - from);
     }
     repeatCount = 0;
- int firstNew = slotLimit();    for (int row = from, end; row < to; row = end + 1) {
+    for (int row = from, end; row < to; row = end + 1) {
       end = Math.min(to, batch.nextNull(row));
       assignSlots(row - from, end - from);
       if (end < to) {
@@ -117,7 +117,7 @@ final class Lane {
     if (hasLongKeys) {
       keepLongKeys(to - from);
     }
-    touch(firstNew, slotLimit()); fillSlots(0, to - from);
+    fillSlots(0, to - from);
     confirmRepeats();
     rows.add(slotOfRow, to - from);
     return to;
@@ -160,7 +160,6 @@ final class Lane {
     }
   }
 
-  long touched; private void touch(int from, int to) { long sum=0; for (int s=from; s<to; s+=8) { long[] p=pageOf(s); int at=startOf(s); sum+=p[at]+p[at+8]+p[at+16]; } touched=sum; }
   private void confirmRepeats() {
     for (int i = 0; i < repeatCount; i++) {
       int row = (int) repeats[i];

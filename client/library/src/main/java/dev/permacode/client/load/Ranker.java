@@ -74,7 +74,9 @@ final class Ranker {
     forEachInHand(first, end, step, this::mark);
     keptCount = countBits(mapWords);
     makeRoomToKeep(keptCount);
-    forEachInHand(first, end, step, (start, stop, before) -> { rank(start, stop, before); confirm(compare(start, stop, before), before); });
+    forEachInHand(first, end, step, this::rank);
+    forEachInHand(
+        first, end, step, (start, stop, before) -> confirm(compare(start, stop, before), before));
     return mergeClashes();
   }
 
@@ -129,9 +131,8 @@ final class Ranker {
   private void mark(int from, int to, int before) {
     for (int i = from; i < to; i++) {
       int bit = bitOf(inHand[WORDS * i]);
-      long word = map[bit >>> 5];
-      ranks[before + i] = bit << 1 | ((int) word >>> bit & 1);
-      map[bit >>> 5] = word | 1L << (bit & 31);
+      ranks[before + i] = bit;
+      map[bit >>> 5] |= 1L << (bit & 31);
     }
   }
 
@@ -151,21 +152,11 @@ final class Ranker {
     return (int) (word >>> 32) + Integer.bitCount((int) word << ~bit) - 1;
   }
 
-  private final int[] firsts = new int[1025], later = new int[1025]; int laterCount;
-  private int split(int from, int to, int before) {
-    int n = 0;
-    for (int i = from; i < to; i++) {
-      int mark = ranks[before + i];
-      ranks[before + i] = rankOf(mark >>> 1);
-      later[n] = i; firsts[i - from - n] = i;
-      n += mark & 1;
-    }
-    return n;
-  }
   private void rank(int from, int to, int before) {
-    laterCount = split(from, to, before);
-    for (int k = 0, n = to - from - laterCount; k < n; k++) {
-      int i = firsts[k];
+    for (int i = before + from; i < before + to; i++) {
+      ranks[i] = rankOf(ranks[i]);
+    }
+    for (int i = from; i < to; i++) {
       int at = WORDS * ranks[before + i];
       kept[at] = inHand[WORDS * i];
       kept[at + 2] = inHand[WORDS * i + 2];
@@ -176,7 +167,7 @@ final class Ranker {
   /** Lists the slots that differ from the one that has their rank. */
   private int compare(int from, int to, int before) {
     differing = 0;
-    for (int k = 0, n = laterCount; k < n; k++) { int i = later[k];
+    for (int i = from; i < to; i++) {
       int at = WORDS * ranks[before + i];
       if (kept[at] != inHand[WORDS * i]
           || kept[at + 2] != inHand[WORDS * i + 2]

@@ -111,6 +111,34 @@ The first of those trials gave the same stages for an old EPYC: all three nodes,
 
 On the new EPYC the rows of R4 alone are 65 ns, or 2.8 core-seconds. No other is over a sixth of the whole, so 9 core-seconds would take about ten more changes of this size.
 
+### At ea72a76e
+
+Two builds ran as two nodes of one cluster, so that both met the same noise. The third node was the leader, and is left out. They swapped places in each of three runs of
+`bin/bench hourly --scale 0.1172 --create-arg=--shards=30 --build-with-codes --rest 0 --node-memory 4g --hours 9`, on 4 cores of a busy new EPYC, with every code checked.
+These are the medians for hours 3 to 8. Here the probes and comparisons are of both searches.
+
+| Stage | 76680ac4 | ea72a76e | Prototype | Roofline |
+|---|---|---|---|---|
+| Unpack and hash | 8 | 10 | 19 to 24 | 9 |
+| Probe runs | 41 | 39 | 13 to 16, for one search | 4 |
+| **Check the runs' pages** | **5.5** | **4.3** | none | |
+| Read and check the strings' pages | 26 | 23 | none | |
+| Compare | 15 | 14 | 7 to 9 | 6 |
+| Read-back and draft | 14 | 14 | none | |
+| List keys, keep misses, answer | 27 | 26 | 4 to 5 | 2 |
+| Save, read back and merge runs | 31 | 31 | 19 | 3 |
+| Write and copy segments | 27 | 26 | 3 to 4 | 1 |
+| **Copy replies into one array** | **2.0** | **0.1** | none | |
+| Sockets and codec ‡ | 72 | 72 | 18 to 23 | 9 |
+| Fresh cache memory | 12 | 13 | not counted | |
+| Compiler; all else ‡ | 91; 107 | 81; 111 | not counted | |
+| **All** | **490** | **469** | **66 to 80** | **31** |
+
+‡ The compiler, heartbeats and chores don't shrink with the load, so they weigh more than at full size.
+
+Only the two stages in bold changed, by 3 ns together: under 1% of the nodes' time. The other differences are noise. Nine hours cost the old node 8.53, 9.40 and 8.85 core-seconds, and the new 8.54, 9.28 and 8.58.
+The first load cost them 13.6, 11.1 and 10.8, and 13.2, 10.9 and 10.9.
+
 ## Each change
 
 The search was timed alone, on 12 shards of full size with six runs each. Builds took turns in one process, 30 times each, and each figure is a median over the first build's, since the machine's speed varied by half.
@@ -125,8 +153,10 @@ The search was timed alone, on 12 shards of full size with six runs each. Builds
 | A search's buffers are kept for the next turn, and a scan's for the next block | About 25 of 160 bytes allocated a key, worked out. Not timed alone |
 | Warming makes no second pass over a cache that holds everything, and plans reads only for ranges that lack a page | Its passes: 9 ms a node and hour against 16, with 45 million strings, and each node in turn as the old one. At full size the row was 35 and 37 on two nodes, and 47 on the third |
 | A cast in `VectorSnappy.move` | With AVX-512, 3 of 16 processes never got their vectors, and kept trying for up to 10 core-seconds. Now 40 of 40 do |
+| A run's page is summed together with its checksum, as 512 bytes and not 508 (011f546d) | Alone, copying and summing one takes 33 to 38 ns against 56 to 62; with AVX2, 45 against 47. In the nodes, 2.7, 4.3 and 4.5 ns a key against 5.7, 4.8 and 5.5 |
+| Replies are sent in parts, as requests are (4386e328) | Copying them: 0.1, 0.2 and 0.1 ns a key against 1.9, 2.0 and 2.2 |
 
-The last was a profile of types that two widths of vector shared. The compiler then could not tell the class of what was stored.
+The cast mended a profile of types that two widths of vector shared. The compiler then could not tell the class of what was stored.
 
 Mixed ids cost a search and its staging 276 ns a key at fa284aab, and integers 211, against 207 for UUIDs, at an eighth of the size. Their hours were not timed again.
 Runs that name stretches, and comparisons in a dictionary that has outgrown the cache, are as they were.
@@ -143,6 +173,10 @@ Runs that name stretches, and comparisons in a dictionary that has outgrown the 
 | Merging slices of mixed ids packed (not built) | A lone writer's slices are never merged. With many waves, packing again is 25 ns of staging's 136, and the strings must be unpacked for their hashes anyway |
 | `-XX:MaxHeapFreeRatio=100` | It saves 0.1 core-seconds an hour in small heaps. With the default 5 GB there were no markings to save |
 | No safepoints in counted loops; that, with less unrolling | On the three nodes of one cluster, at an eighth of the size, searching and reading back cost 102 and 103 ns, against 100 |
+| Taking a 16th of the cache's memory ahead, not a 64th (40d3e9a7) | Loads then met no fresh page, but faults and taking together cost 11, 14 and 15 ns a key, against 10, 13 and 14. In two of the three runs staging was also slower, in its copies into the cache, for no known reason. With 32 threads meeting at each fresh page it may gain; that was not timed |
+| No uncommon traps, as on two cores | One run showed 12% less, but against the leader, which always costs about that much more. Against another node, and with half the inlining, nine hours took 7.97 core-seconds against 8.05 |
+| No replay of the training run, and five to ten times the optimising compiler's thresholds | Eight hours took 8.61 core-seconds, against the leader's 8.53, in one run |
+| An uncounted loop in `TaggedPage.sift`; finding a page's last key with no branch; both | Alone, a probe took 13.9, 14.4 and 14.6 ns against 13.5, as medians of 160 turns |
 | Checking a page only as it enters the cache (not built) | About 20 ns a key, but R4 forbids it |
 
 A wrong guess was that the collector or a lock grows with 32 cores. Neither does. Another was that merges of runs never give way to loads, since their steps are too short. `Upkeep.giveWayInSteps` adds those up.
@@ -166,6 +200,6 @@ Only the run with DuckDB had rests. The hours of 4.06 and 3.00 s took the usual 
 ## What is next
 
 - Merges cost 25 to 35 ns an entry, spread evenly over decoding, sorting, coding and reading back. Only doing them once for all replicas would gain much.
-- Replies could be sent in parts, as requests are, and pieces decoded where they lie: 5 and 6 ns a key on the old EPYC, or half a percent of the hour each.
+- Pieces could be decoded where they lie: 6 ns a key on the old EPYC, or half a percent of the hour.
 - A load of many waves reads the whole index twice for each. With `--memory 300m`, at an eighth of the size, its searches cost four times as much.
 - On the old EPYC, hours 6 to 8 cost 6 core-seconds more with the same join. The cache's 1.4 GB of fresh memory an hour is suspected.

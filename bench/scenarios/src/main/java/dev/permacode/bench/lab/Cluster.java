@@ -181,7 +181,7 @@ public record Cluster(
       return List.of();
     }
     return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip())).stream()
-        .filter(process -> process.info().commandLine().orElse("").contains(folder.toString()))
+        .filter(process -> Proc.commandLine(process).contains(folder.toString()))
         .toList();
   }
 

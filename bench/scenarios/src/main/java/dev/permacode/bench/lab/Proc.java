@@ -44,6 +44,15 @@ final class Proc {
     return number(process, "io", field);
   }
 
+  /** All of it, where Java gives only 4,096 bytes; empty once the process has ended. */
+  static String commandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline"));
+    } catch (IOException ended) {
+      return "";
+    }
+  }
+
   static long threads(ProcessHandle process) {
     return number(process, "status", "Threads");
   }

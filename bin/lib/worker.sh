@@ -4,6 +4,11 @@
 # The commands that take all they need from their Invocation.
 HANDED_OVER='load|encode|decode|mark|export|bitmap|count|versions|verify|import|backup'
 
+# Large loads end sooner one after another in the worker than side by side from cold. So they wait
+# for a command that may yet prove brief, but not for a backfill. See journal/overlap.md.
+BRIEF_COMMAND_SECONDS=3
+LONGEST_WAIT_SECONDS=30
+
 # The front only carries a command's streams and signals.
 # shellcheck disable=SC2034 # The caller reads it.
 FRONT_FLAGS=(
@@ -36,12 +41,36 @@ find_idle_worker() {
   [[ ${1:-} =~ ^($HANDED_OVER)$ && -z ${PERMACODE_LOCAL:-} && ! " $* " =~ \ --(local|memory)[\ =] ]] || return
   name_sockets "$@"
   [[ -O ${socket_prefix%/*} && ! -L ${socket_prefix%/*} ]] || return
-  local idle
-  for idle in "$socket_prefix".*.idle; do
-    socket=${idle%.idle}.socket offer=${idle%.idle}.offer-$$
-    if [[ -S $socket && -O $socket ]] && { true >"$offer"; } 2>/dev/null; then
+  local worth_waiting
+  until offer_to_idle_worker "$@" 7<"${socket_prefix%/*}"; do
+    [[ -n ${worth_waiting:-} ]] && ((SECONDS < LONGEST_WAIT_SECONDS)) && sleep 0.05 || return
+  done
+}
+
+# If it fails, it sets worth_waiting to whether to try again.
+offer_to_idle_worker() {
+  local stem
+  worth_waiting=
+  # The folder's lock only keeps two launchers from offering at once, which would start one cold.
+  flock --wait 0.5 7 2>/dev/null || true
+  for socket in "$socket_prefix".*.socket; do
+    stem=${socket%.socket} offer=${socket%.socket}.offer-$$
+    if [[ $1 == load ]] && was_just_taken "$stem" && is_large_and_alone "$@"; then
+      worth_waiting=yes
+    elif [[ -e $stem.idle && -S $socket && -O $socket ]] && { true >"$offer"; } 2>/dev/null; then
       return 0
     fi
   done
   return 1
+}
+
+# In this order, since the worker deletes an offer just before it shows that it is busy.
+was_just_taken() {
+  [[ -n $(find "$1".offer-* "$1.busy" -newerct "$BRIEF_COMMAND_SECONDS seconds ago" 2>/dev/null) ]]
+}
+
+# A small load loses little by a cold start, and a part could be waiting for one that waits for it.
+# shellcheck disable=SC2154 # measure_input sets input_mib.
+is_large_and_alone() {
+  [[ ! " $* " =~ \ --(part|on-workers)[\ =] ]] && measure_input "${@:3}" && ((input_mib >= SHORT_LOAD_MIB))
 }

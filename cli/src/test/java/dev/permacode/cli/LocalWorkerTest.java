@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -250,6 +251,44 @@ final class LocalWorkerTest extends Workbench {
     awaitBegun("both");
     byItself(start("load", write("b.txt", "b\n"), "--id", "both", "--part", "1/2")).succeeded();
     inWorker(first).succeeded();
+  }
+
+  private Running startLargeLoad() throws Exception {
+    return start("load", write("large.txt", ("u".repeat(1023) + "\n").repeat(33 << 10)));
+  }
+
+  @Test
+  void aLargeLoadWaitsForABriefCommand() throws Exception {
+    Running first = onceReading(start("load", "-"));
+    Path busy =
+        Path.of(
+            "/tmp/permacode-" + Files.getAttribute(Path.of("/proc/self"), "unix:uid"),
+            cluster.address().replace(':', '-') + "." + worker() + ".busy");
+    // So the first has only just begun, however slow this machine is.
+    BooleanSupplier renew = () -> busy.toFile().setLastModified(System.currentTimeMillis());
+    assertThat(renew.getAsBoolean()).isTrue();
+
+    Running large = startLargeLoad();
+    Cli.waitUntil(() -> renew.getAsBoolean() && isAsleep(large));
+    first.feed("");
+    Cli.waitUntil(() -> !renew.getAsBoolean());
+
+    inWorker(first).succeeded();
+    inWorker(large).succeeded();
+  }
+
+  private static boolean isAsleep(Running launcher) {
+    return launcher
+        .process()
+        .children()
+        .anyMatch(child -> child.info().command().orElse("").endsWith("/sleep"));
+  }
+
+  @Test
+  void aLargeLoadPassesALongCommand() throws Exception {
+    Running endless = onceReading(start("load", "-"));
+    byItself(startLargeLoad()).succeeded();
+    inWorker(endless.feed("")).succeeded();
   }
 
   @Test

@@ -204,12 +204,8 @@ final class DirectFile implements Disk.File {
     byte[] rest = new byte[(int) (size() % pool.blockBytes)];
     checkWhole(whole, rest.length);
     read(whole * pool.blockBytes, rest, 0, rest.length);
-    // A small load's only write, so that background work gives way to it too.
-    turns.take(
-        () -> {
-          ordinary.write(whole * pool.blockBytes, rest, 0, rest.length);
-          ordinary.sync();
-        });
+    ordinary.write(whole * pool.blockBytes, rest, 0, rest.length);
+    ordinary.sync();
     synced = true;
     releaseBlocks();
   }

@@ -65,9 +65,9 @@ Four loads at `--scale 0.04`, once each on 3 cores, show that:
 | With the worker | 4.6 s | 8.2 |
 | All `--local`, as in the first release | 18.8 | 14.3 |
 
-Waiting for a busy worker would close the gap, but hold an hour behind a backfill. It was not built.
+Large loads now [wait for the worker](#waiting-for-the-worker).
 
-**Beside a backfill of 200 million**, small loads had a p99 of 2.05 s, and the worst took 2.28, against 0.9 above. The cause was not found. That run followed a first load and six hours, with no rest for the disk, and its phases were not kept.
+**Beside a backfill of 200 million**, small loads had a p99 of 2.05 s, and the worst took 2.28, against 0.9 above. It was [traced later](#what-the-slowest-small-load-waits-for). That run followed a first load and six hours, with no rest for the disk, and its phases were not kept.
 In a smaller one the worst load is no slower than in 0.4.0, though the median is. It is `small-loads --scale 0.15 --dictionary 3000000 --loads 100 --node-memory 3g --load-arg=--memory=2g`, on 3 cores of a busy Xeon, not strictly in turns. 0.5.0 also needs `--max-new`.
 
 | | Worst small load, s | p50, ms | The backfill, s |
@@ -76,3 +76,65 @@ In a smaller one the worst load is no slower than in 0.4.0, though the median is
 | 0.5.0 | 0.81, 1.08, 0.84 | 130, 139, 141 | 21, 21, 22 |
 
 In both, the worst spends most of its time in its commit phase, and nodes pause for up to 0.5 s.
+
+## What the slowest small load waits for
+
+**The 2.05 s was no regression from 0.4.0.** These are `small-loads --loads 200 --dictionary 100000000 --load-arg=--memory=8g`, in turns on 32 quiet cores of family 25:
+
+| | p99 beside the backfill, ms | p50, ms | The backfill, s |
+|---|---|---|---|
+| c2d82069 | 2,319, 1,103, 956 | 129, 91, 89 | 47, 28.5, 28.4 |
+| 76680ac4 | 1,114, 994, 941 | 96, 68, 68 | 26.9, 16.6, 17.8 |
+
+**It waits for syncs.** One backfill of 200 million, into 3 million on 11 cores, ran with Flight Recorder on the nodes, beside samples of `/proc/diskstats`. Its worst small load took 916 ms.
+
+| When | The disk | A small load |
+|---|---|---|
+| Staging begins | Up to 2.6 GB/s | 340 ms at most |
+| Its last 4.5 s | 0.8 GB/s, its burst being spent | 330 to 590 ms: six syncs in a row, of 50 to 100 ms each |
+| Indexes and the output are written, and merged files freed | Up to 24 requests in flight | 916 ms: two of those syncs took 340 ms each |
+
+The six are the log for its beginning, its pack file, the folder, the log for its commit, and the file and folder of the receipt. All three nodes and the writer share this disk.
+We had suspected the backfill's rebase, but its turn took 28 ms. Its spare copies are too large to be put off.
+
+**One fault was ours.** A backfill of 50 million on a busy disk had a small load of 2.7 s. Besides slow syncs, two nodes kept its requests at `Replica`'s monitor for 0.7 and 0.8 s,
+and one was sampled closing the backfill's spool inside it. Closing a deleted file frees its blocks. Merged pack and index files were closed inside monitors too, which held up a pulse for 1.07 s in the large run.
+Since 0b90b30f all three are closed outside. `SlowCloseTest` stalls a spool's and a pack's close, and a load then never ended. **The benchmark shows no gain from it:** see the first row below, from another machine than the table above.
+
+**Lost: ranking a file's last block and its sync** (774d32cf, taken out in 25bc41fd). Those bypass `DiskQueue`, so index files' last blocks go out all at once, and nothing gives way to a small load. The same command, in turns:
+
+| | p99, ms | Worst, ms | The backfill's commit phase, s |
+|---|---|---|---|
+| Closing outside the monitors | 902, 1,715, 1,248 | 920, 2,472, 2,019 | 9.2, 5.5, 5.6 |
+| And ranking | 1,007, 932, 851 | 1,270, 2,286, 871 | 19.4, 18.6, 12.5 |
+
+It may help the p99, but the backfill pays too much, for a reason that was not traced. Every worst load over 2 s came in a run whose backfill took 2.4 to 3.8 s to write its output, against 0.5 to 0.8.
+
+Next: fewer syncs in a row, starting with the receipt's two. And a backfill that any load has passed is rewritten whole soon after its commit (`Compaction.choose`), even with nothing dropped. The nodes wrote 26 GB to store 13.
+
+## Waiting for the worker
+
+| Option | |
+|---|---|
+| Several commands in the worker at once | Not built. They would share its memory and its umask |
+| Every command waits | Not built. An hour would sit out a backfill, and two parts would wait for each other |
+| Wait for a fixed time | Not built. The last of eight would wait, and then still start cold |
+| A large load waits while the worker's command is under 3 s old (**kept**, 654a71a3) | Below |
+
+A command that has run for 3 s may be a backfill, so those that wait start their own JVMs, and later ones don't wait. Nobody waits for over 30 s in all. The worker is unchanged: the launcher reads the age from its `.busy` file.
+Large means 32 MiB of local files. Loads from S3 or standard input, parts and `--on-workers` never wait.
+
+`bin/bench overlap --scale 0.04 --node-memory 1500m`, eight loads, in turns on 4 cores of a busy machine, with every answer checked:
+
+| | In a row, s | At once, s | Core-seconds at once | Writers' peak, GB |
+|---|---|---|---|---|
+| 76680ac4 | 5.06, 5.01, 4.49 | 13.4, 10.5, 13.6 | 52, 40, 52 | 4.2, 3.8, 4.1 |
+| Waiting | 5.48, 5.09, 4.91 | 5.25, 4.35, 4.97 | 19, 16, 18 | 1.8, 1.8, 1.7 |
+
+The costs:
+
+- An hour that starts within 3 s of a backfill loses the rest of those seconds. So do overlapping hours that each take over 3 s, and they gain nothing.
+- Every load's launcher runs `flock` and `find`, 7 ms on these cores. The loads in a row were 10 to 50 ms slower each, and the rest of that was not explained.
+
+**The benchmark could miss the worker.** It knew it by its command line, which Java cuts at 4,096 bytes. From a checkout with a path of 25 characters, the worker's processor time and memory were left out, until dff4ba1c.
+The sign is a `writer_peak_gb` under 0.1.

@@ -81,6 +81,25 @@ On those three cores. Each is of six commands in turns with the commit before, w
 
 An inflater of our own was not tried: it would have to beat libdeflate by half again.
 
+## A decode's values in cells
+
+Finding and copying values took 72 of a warm worker's 234 ns a row, for integers. A value of mixed length missed the cache twice: for its offset, and then for its bytes.
+Now each has a cell of one width that starts with its length, wherever that takes no more memory than the offsets did (`HeldValues`).
+
+The worker's user core-seconds, on four busy cores of Zen 5. Each is the median (worst) of five warm decodes in turns with 76680ac4, whose outputs were the same byte for byte.
+
+| Build | 8.3 million integers: before | After | 10.4 million UUIDs: before | After |
+|---|---|---|---|---|
+| Cells for all (10de080b) | 1.54 (1.76) | 1.39 (1.53) | 1.79 (2.31) | 2.13 (2.27): the copy only costs |
+| d77f3bfd (**kept**) | 1.50 (1.61) | 1.21 (1.29) | 1.70 (1.92) | 1.75 (2.05) |
+
+The second leaves values of one length in place, and mends two prefetches. A value is copied in whole words, whose last could lie in a line that was not fetched. And with compact headers an array's first `int` is at byte 12,
+so one in eight of the set's pairs lay in two lines. By single profiles, ranking went from 20 ns to 16; the others were not timed apart. The integers' command went from 0.67 s to 0.57.
+
+Two fresh workers then took 1.74 (1.88) and 1.49 (1.59) for their second to eighth decodes. At d850b363, `bin/bench inputs --workload integer --scale 0.1 --work decode --runs 7 --rest 0 --node-memory 1500m --build-with-codes`
+on those cores, with every answer checked, took 1.12 s (2.1) against DuckDB's 1.59. That is **1.4 times its speed, and still short of 2**. The old build did not run beside it, and the nodes read their strings from disk.
+Marking, ranking and fetching still take 60 ns a row, for one miss each.
+
 ## What stops the rest
 
 `bin/bench inputs --scale 0.1 --rest 0` at 8b7e5985, on 32 threads of Zen 3 with nothing else running. The host still kept the cores waiting for 150 s in 254. [Performance](../docs/performance.md) has the medians.
@@ -120,6 +139,6 @@ At bce9354a, on three busy cores, seven runs each of integers gave `decode` 0.31
 
 1. Warm a worker's decode and text paths at its start, as its S3 client is.
 2. Let an export take the nodes' stored blocks whole, and unpack them straight into pages.
-3. Keep a decode's table packed, which would spare half a miss a row and half of its memory.
+3. Keep a decode's table packed, which would spare up to half of its memory.
 4. Small files: check names while the footers are read, and fill drafts while the rest are still being created.
 5. Parts that share an output lose up to 0.35 s in taking turns at its log.

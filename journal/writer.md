@@ -65,6 +65,46 @@ must not change. Each cell is fa284aab, and then 6105e29c: medians of three runs
 
 The first two ran with `-XX:UseAVX=2`, which also slows the checksums. The prototype's last stage includes writing the file.
 
+### In a worker on Zen 5
+
+Nanoseconds a row at 76680ac4, with AVX-512: one profile of five warm loads of an eighth of the hour, on four busy cores. Its strings were all known. The stages are sums of methods, to about 1 ns.
+
+| Stage | Product | Prototype | Roofline | Its largest parts |
+|---|---|---|---|---|
+| Read, two checksums | 11 | 11 | 1.5 | The kernel, 7 |
+| Snappy | 23 | 25 | 6.2 | Finding tags, 9; moves, 7 |
+| Values, checks, packing | 9 | 8 | 1.2 | |
+| Hash | 5 | 5 | 1.4 | Making words, 2.5, which f39ad720 halves |
+| Hot keys, partition | 15 | 8 | 1.4 | Storing slots, 8; assigning them, 5 |
+| Deduplicate, make pieces | 22 | 16 | 2.2 | Copying blocks, 7, of which f39ad720 saves 1.5 |
+| Row order, output | 14 | 18 | 2.0 | Gathering codes, 6 |
+| Sockets, collector, compilers, small parts | 34 | 1 | | The compiler, 10, in the sixth to tenth load. Fixed costs count eightfold at this size |
+| **All** | **134** | **90** | 16 | |
+
+Like runs there differed by half, which hides any change of this size. So builds ran in one process, each with its own class loader and thread, **all on one core**. The kernel then gives them turns of a few
+milliseconds, and most differences in their threads' times repeat to within 1 ns. Each cell has the medians of three processes. The answers were made up, and the pieces and codes had to be the same.
+
+| Kept (f39ad720) | Its own change, ns a row |
+|---|---|
+| Strings of one length are hashed with no offsets, and one permutation for all. Only with AVX-512 | -1.4, -0.8, -1.5 |
+| Only a block's first line is fetched before it is copied, not four | -1.6, -1.4, -1.5; with AVX2, -1.3, -1.8, -1.8. Not timed on Zen 3 |
+
+**The whole worker does not show them.** In twelve loads each, in turns, it took 1.37 core-seconds before (1.24 to 1.55) and 1.36 after (1.23 to 1.52). They would be 0.03, or about 1% of an hour with its nodes.
+
+| Tried | Change in its stage, ns a row |
+|---|---|
+| No fetch of blocks at all | -0.2 to -0.8 |
+| Blocks of 64 slots | Cutting, -2.0 to -2.8; gathering codes, +1.4 to +1.9 |
+| Loading new blocks in order, before slots are stored (7b14954d) | +0.4 to +0.8 |
+| Constants for a lane's shifts | -0.6 to +2.0 |
+| Scattering each rank's owner, and then gathering the slots (7b14954d) | -0.2 to -0.5, and only for partitions that are in hand at once |
+| Storing only a rank's first slot, and comparing only the later ones (ab06d499) | -0.4 to +1.5 |
+| Moving Snappy's copies of four bytes as integers (7b14954d). The guess was that their wide loads wait for the last row's stores | +2.7 to +4.4 |
+| Chains of 1,088 bytes; one test for all four chains' ends; their lists spaced unevenly | +0.9 to +1.8; level; level |
+| Reads of 64 KB; of 1 MB | +0.7 to +1.0; +0.6 to +1.2 |
+| Steps of 256 rows; groups of 256 KB, whose pieces differ and were not compared | +1.3 to +3.8; level |
+| AVX2's hash of UUIDs on wide vectors | -0.8 to -1.2, but for one length only |
+
 ## Counting instructions
 
 Disassembly showed that nearly every loop took 0.09 ns an instruction, whatever it did, presumably since these cores are hyperthreads. So the rule "no branch by chance" had been

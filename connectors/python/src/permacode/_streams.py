@@ -37,7 +37,7 @@ class _Stream:
             self.writer.write_metadata(b"commit")
         self.writer.done_writing()
         # Not read_all, which raises KeyboardInterrupt in the main thread if a stream is cancelled.
-        answer = [pa.concat_batches([chunk.data]) for chunk in self.reader]
+        answer = [chunk.data for chunk in self.reader]
         return pa.Table.from_batches(answer, self.reader.schema)
 
 

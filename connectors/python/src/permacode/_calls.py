@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache
 
 import pyarrow as pa
 from pyarrow import flight
@@ -23,7 +24,10 @@ class Caller:
     def call(self, request: Mapping[str, object], column: pa.Table) -> pa.Table:
         """A load is retried under its id, so it commits at most once."""
         batches = [small for batch in column.to_batches() for small in _halved(batch)]
-        clients = self.clients if _is_worth_spreading(batches) else self.clients[:1]
+        clients = self.clients[:1]
+        if _is_worth_spreading(batches):
+            clients = self.clients
+            _let_malloc_keep_buffers()
         deadline = time.monotonic() + self.retry_seconds
         pause = 0.1
         may_have_committed = False
@@ -43,6 +47,15 @@ class Caller:
                     raise error from None
             time.sleep(pause)
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+
+
+@cache
+def _let_malloc_keep_buffers() -> None:
+    """glibc gives gRPC's freed buffers back to the kernel, and faults them in for the next batch.
+
+    Once a process has freed a block of up to 32 MiB, it keeps twice that much. See mallopt(3).
+    """
+    bytes(30 << 20)
 
 
 def _is_refusal(error: Error) -> bool:

@@ -87,7 +87,7 @@ The rest of the gap is one or two such turns, and the reads under way when the l
 
 A node warms its cache before the rig caps its disk. That often leaves one sample, of 90,000 to 360,000 reads a second and about 60 or 80 KiB each. It beats all later ones on both rates, so their ratio is only its reads' length.
 It does nothing until a sample has reads *shorter* than the figure, as a steady or merging hour's are. The figure then jumps to 60 or 80, and plans make reads that long, which seem to confirm it.
-The earlier guess, a merge between hours, was wrong. A volume that starts with burst credit does the same as the rig.
+In these traces it was never a merge between hours, as had been guessed. A volume that starts with burst credit does the same as the rig.
 
 `--kinds merging,worst,busy --hours 1` showed it in three runs of three. These are in turns, and the new version has both changes. Only the price matters to `worst`.
 
@@ -117,3 +117,21 @@ These are the mean seconds of hours 5 to 12, over ten seeds. They are not measur
 Rules that compare with the *best* sample forget a good figure at every short burst. Only dropping the faster samples left the third row at 42.3, and lowering the figure by a third in place of starting afresh gave 21.6.
 
 **Still open.** No volume that really bursts was tried. A burst of bytes alone, too short to become usual, can still raise the figure if it meets long reads.
+
+### The hours after both changes
+
+As of a83d1b84, traced, with both ages' rigs sharing 6 cores.
+
+| Seconds | Cold writers | Warm workers | The busiest disk's |
+|---|---|---|---|
+| A year: steady | 7.1, 7.9, 7.4 | 6.4, 6.5, 6.2 | 6.1 to 6.5 |
+| Merging | 7.8, 7.9, 7.6 | 6.7, 6.5, 6.7 | 6.5 to 7.9 |
+| Worst | 17.3, 17.8, 17.6 | 16.7, 16.8, 16.7 | 16.2 to 16.5 |
+| Busy | 18.5, 18.7, 18.9 | 17.7, 17.8, 18.4 | 17.7 to 18.8 |
+| Two years: steady | 12.7, 12.2, 12.7 | | 11.3 to 12.4 |
+| The old version, in turns with it | 12.4, 12.4, 12.9 | | 11.2 to 11.6 |
+| Two years: worst | 30.2, 29.9, 29.8, 29.9, 30.4, 29.4 | | 27.7 to 29.3 |
+| The old version, in turns with it | 29.6, 31.0, 30.4, 30.4, 29.9, 33.2 | | 27.9 to 30.5 |
+
+In the 33.2, one node's figure rose to 60 KiB, and it did in no other hour of the old version. So the earlier 34 s at two years was most likely the price too.
+A year's steady hour is 0.3 to 0.5 s slower than at first, and so is its disk. That row was not run in turns with the old version, and the cause is not known.

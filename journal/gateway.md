@@ -137,6 +137,33 @@ Each of those is as long as Java's whole encode, and nothing is looked up until 
 
 A surprise: pyarrow's `read_all` raises `KeyboardInterrupt` in the main thread when its stream is cancelled. The package reads batch by batch.
 
+## Where one stream's time goes
+
+The miss needs many cores. With everything on 3 busy cores (EPYC family 26, 76680ac4), the page's command with `--streams 1` and less memory gave shares of 0.67, 0.70 and 0.78, in one run of three turns.
+Java's work spreads over more cores, and one connection's does not.
+
+These are core-seconds for 16.6 million UUIDs, 800 MB on the wire, on those 3 cores. Only 1,000 are distinct, so that the nodes hardly count. Every answer was checked.
+
+| | Encode | Decode |
+|---|---|---|
+| Python's own thread; its gRPC threads | 0.45; 0.33 | 0.57; 0.75 |
+| The gateway's network thread; the call's thread | 0.53; 0.25 | 0.63; 0.27 |
+| `bench/flight_floor.py`, in seconds | 0.71 to 1.00 | 0.78 to 1.05 |
+
+TLS was a wrong guess. In `perf` of the whole Python process, with more distinct strings, libcrypto has 6 to 8% and the kernel 57 to 62%: page faults, wake-ups and the socket.
+A decode faulted in 1 GB to keep 0.66, because glibc trims gRPC's freed buffers.
+
+| Option | Medians of turns, at load averages of 20 to 90 | |
+|---|---|---|
+| **Free one block of 30 MiB, after which glibc trims less** (008276ac) | Decode, nine calls each: 1.60 to 1.48 s (worst 2.52 to 1.79), and 248,000 faults to 143,000. With PyPI's pyarrow 25 for conda's 23: 1.63 to 1.42 (2.05 to 1.67). Encode: 1.06 to 1.05, and 1.06 to 0.97 | Kept |
+| Answer with 32-bit codes, and widen them in Python (a0fb2d83, the branch `narrow-codes`) | Encode, in three series: 1.09 to 0.99 s, 1.05 to 1.09, 0.97 to 0.92 | No steady gain, for one more field in the protocol |
+| Copy each answered batch into Arrow's pool (16f02f66) | Decode 1.45 to 1.34 s alone, but 1.50 to 1.65 on top of the first row | Removed |
+| Socket writes of 1 MiB in the gateway (16f02f66) | Half the context switches in Python. Decode 1.45 to 1.77 s, and with PyPI's 1.83 to 1.73 | Removed |
+| Send each distinct value once | `dictionary_encode`, with 2 million distinct, takes 5 core-s for the strings and over 1 for the codes, and `take` 1.3 | Dearer than sending them |
+| Batches of 0.27 to 4 MB; gRPC's window, frame, read and write sizes | Within the noise or worse, mostly in three calls each | |
+
+Not tried: Netty copies HTTP/2 frames that straddle TLS records (`expandCumulation`), the commonest stack of the gateway's network thread in an encode. Only gRPC's internal API reaches that, and Python is the slower end.
+
 ## JSON calls of 20,000 rows
 
 They were once seen to cost 15 times Flight's core-seconds. These are nanoseconds of the gateway's processor time a row, for 2 million UUIDs in the last three of seven rounds, taken in turns on four cores of a busy machine. Every answer was checked.

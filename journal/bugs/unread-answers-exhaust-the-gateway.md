@@ -15,3 +15,5 @@
   An answer of over 4 MiB keeps its turn from the start, since its call still holds its rows, so `--calls` of those are enough. To write the rest of such an
   answer to disk would free its turn, but it would still hold 4 MiB and a batch in gRPC. The room takes only a few more of those, and a `decode` could fill the disk. No answer is wrong, and
   each arrives once it is read. `longAnswersThatAreNotReadYetStopNoOtherCall` is expected to fail.
+- **Weighed, and not built:** writing a stalled answer ahead into the room. That should pass the test, whose answers have 16 MB, but any that outgrow the room
+  would still keep their turns.

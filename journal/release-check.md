@@ -59,3 +59,45 @@ So have some members of `PackedBlock`, `Strings`, `RowTally`, `Spellings` and `I
 33961979 lets the trial of forks accept one refusal of `resume`: of a code that the fork has outgrown, which the product is right to refuse. Another client must confirm the size, and a higher code must then be taken.
 
 The search for repeated code found no logic worth sharing: its longest pairs are records' fields, options and methods that only delegate.
+
+## The last timings
+
+Each table is from one fresh machine with 32 threads of an EPYC of family 25, which ran nothing else. Every answer was checked. Figures are in the order run.
+
+### Small loads beside a backfill
+
+One run had a p99 of 2.05 s, which looked like a regression. In turns with 0.4.0 it is none. This is `bin/bench small-loads --loads 200 --dictionary 100000000 --load-arg=--memory=8g`, and 0.5.0 also needs `--load-arg=--max-new=300000000`.
+
+| Build | Alone: p50, ms | p99 | Beside: p50 | p99 | Worst | The backfill's seconds |
+|---|---|---|---|---|---|---|
+| c2d82069 (0.4.0) | 50, 49, 45 | 84, 88, 70 | 129, 91, 89 | 2,319, 1,103, 956 | 3,628, 1,374, 1,100 | 47.1, 28.5, 28.4 |
+| 76680ac4 | 49, 47, 39 | 81, 77, 67 | 96, 68, 68 | 1,114, 994, 941 | 1,276, 1,090, 963 | 26.9, 16.6, 17.8 |
+
+The host kept the cores waiting for 343 and 148 s in the first pair, and under 50 in the others. The slowest load spent 76 to 91% of its time in its commit. [Later builds](overlap.md), on another such machine, had p99s of up to 1.7 s.
+
+### The hour with `--local`
+
+`bin/bench hourly --build-with-codes --duckdb --plan UUID --rest 5 --hours 4 --load-arg=--local`, at 76680ac4. It is 1.5 times as fast as DuckDB, and 2.0 by core-seconds.
+
+| | The first load: seconds; core-seconds | Hours: seconds | Core-seconds |
+|---|---|---|---|
+| Permacode | 45.0; 395. `dd` took 16 s | 3.29, 2.89, 2.95, 3.00 | 58, 47, 51, 52 |
+| DuckDB | 10.2; 216 | 4.28, 4.50, 4.42, 5.01 | 100, 105, 105, 119 |
+
+### A tenth, decode, export and small files
+
+At 51e9cea0, which is 76680ac4 with the change of 0b90b30f. The first row is `hourly --scale 0.1 --duckdb --plan UUID --hours 8`. The rest are `inputs --scale 0.1 --rest 0 --runs 5`, against DuckDB's better plan, or `UUID` alone for the small files.
+
+| Work | Seconds | DuckDB's | Core-seconds | By their medians | `dd`'s seconds |
+|---|---|---|---|---|---|
+| A tenth of the hour | 0.66, 0.49, 0.52, 0.49, 0.48, 0.43, 0.46, 0.41 | 0.81, 0.78, 0.73, 0.83, 0.84, 0.82, 0.83, 0.84 | 10.8, 6.9, 7.7, 6.5, 6.9, 6.6, 6.1, 5.7 | 1.78 | |
+| The same, with no rests | 0.65, 0.45, 0.55, 0.41, 0.38 | 0.82, 0.71, 0.72, 0.76, 0.73 | 9.8, 5.9, 9.3, 5.4, 5.3 | 1.89 | |
+| `decode` | 0.85, 0.34, 0.35, 0.35, 0.30 | 0.51, 0.55, 0.58, 0.55, 0.59 | 15.6, 3.9, 3.8, 3.8, 3.4 | 2.12 | 0.13 to 0.16 |
+| `export` | 0.76, 0.71, 0.71, 0.75, 0.74 | 1.05, 1.16, 1.14, 1.13, 1.09 | 14.8, 10.7, 10.3, 10.8, 10.1 | 1.25 | 0.51 to 0.68 |
+| Integers: an hour | 0.65, 0.43, 0.40, 0.46, 0.36 | 0.83, 0.87, 0.88, 0.94, 0.97 | 11.2, 5.8, 5.5, 6.8, 5.6 | 1.83 | |
+| Their `decode` | 0.86, 0.33, 0.30, 0.33, 0.30 | 0.43, 0.47, 0.45, 0.49, 0.44 | 16.5, 4.4, 3.8, 3.5, 3.4 | 1.99 | 0.05 to 0.07 |
+| Their `export` | 0.53, 0.47, 0.42, 0.43, 0.44 | 0.58, 0.62, 0.50, 0.51, 0.57 | 10.2, 7.1, 7.1, 7.5, 6.8 | 1.14 | 0.23 to 0.32 |
+| 20,000 files | 3.26, 2.16, 1.93, 1.89, 1.92 | 1.87, 1.70, 1.65, 1.68, 1.65 | 36.6, 14.7, 13.3, 12.3, 12.0 | 1.37 | |
+
+A tenth was 2.6 times as fast as DuckDB on a busy host, and is 1.7 on this quiet one. Our time is the same, and DuckDB's fell from 1.18 s to 0.82.
+An export of UUIDs is near the disk's limit: `dd` takes four fifths of its time, and DuckDB flushes nothing. A warm worker still loses to DuckDB on 20,000 files.

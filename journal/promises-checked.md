@@ -56,7 +56,21 @@ A run fails unless each is reported under its own rule.
 
 ## Counts
 
-At 76680ac4, seeds 11 and 12 (3 and 5 nodes, 210 s each): 22 rounds of faults, 24 faults of workers, 2,534 versions, 2,286 runs of loads, 3,772 answered reads and 7 lifetimes. All 48 plants were caught.
+| | 76680ac4 |
+|---|---|
+| Seeds; minutes under faults | 11 to 16; 26 |
+| Rounds of faults of nodes, disks, gateways or MinIO | 91 |
+| Faults of workers; commands signalled | 91; 326 |
+| Versions; those of several joined calls | 8,755; 1,369 |
+| Runs of loads, one for each part and column; their codes | 7,362; 504,342 |
+| Answered reads; answered `get_or_assign` | 11,853; 7,584 |
+| Hours' folders read back; those in S3 | 246; 68 |
+| Questions to tables | 177 |
+| Lifetimes; backups of busy dictionaries | 40; 22 |
+| Faults right after a large commit; those seen to leave under three copies | 23; 9 |
+| Slowest recovery; slowest command | 56 s; 57 s |
+| Plants caught | 127 of 127 |
+| Violations | 0 |
 
 ## Finds
 
@@ -65,3 +79,8 @@ No loss, wrong answer or hang. The checker raised two false alarms, and was corr
 - It looked for the list of invalid rows under an earlier name.
 - In seed 11, a second run of one `--split` part saw a late file, and exited with 0 as a replay. The checker wanted every listed file in the version, but a part answers for its own share, which was right.
   All three runs exited with 0, yet `bitmap` refused the folder, since its parts had shared out different files.
+
+One message contradicts itself. When a shard loses its majority under `--own-files` with `--also`, the command rightly exits with 1, but says both "The load may have committed" and "this run committed nothing".
+Several columns are staged outside `OwnPart`, which would have removed the first.
+
+The 56 s and 57 s are both from seed 13, which had frozen, full and dead disks. Its logs were not kept, so their cause is not known.

@@ -137,7 +137,7 @@ Each of those is as long as Java's whole encode, and nothing is looked up until 
 
 A surprise: pyarrow's `read_all` raises `KeyboardInterrupt` in the main thread when its stream is cancelled. The package reads batch by batch.
 
-## Where one stream's time goes
+## Where the time goes on one stream
 
 The miss needs many cores. With everything on 3 busy cores (EPYC family 26, 76680ac4), the page's command with `--streams 1` and less memory gave shares of 0.67, 0.70 and 0.78, in one run of three turns.
 Java's work spreads over more cores, and one connection's does not.
@@ -156,11 +156,29 @@ A decode faulted in 1 GB to keep 0.66, because glibc trims gRPC's freed buffers.
 | Option | Medians of turns, at load averages of 20 to 90 | |
 |---|---|---|
 | **Free one block of 30 MiB, after which glibc trims less** (008276ac) | Decode, nine calls each: 1.60 to 1.48 s (worst 2.52 to 1.79), and 248,000 faults to 143,000. With PyPI's pyarrow 25 for conda's 23: 1.63 to 1.42 (2.05 to 1.67). Encode: 1.06 to 1.05, and 1.06 to 0.97 | Kept |
-| Answer with 32-bit codes, and widen them in Python (a0fb2d83, the branch `narrow-codes`) | Encode, in three series: 1.09 to 0.99 s, 1.05 to 1.09, 0.97 to 0.92 | No steady gain, for one more field in the protocol |
+| Answer with 32-bit codes, and widen them in Python (a0fb2d83, the branch `narrow-codes`) | Encode, in three series: 1.09 to 0.99 s, 1.05 to 1.09, 0.97 to 0.92 | Not merged: see below |
 | Copy each answered batch into Arrow's pool (16f02f66) | Decode 1.45 to 1.34 s alone, but 1.50 to 1.65 on top of the first row | Removed |
 | Socket writes of 1 MiB in the gateway (16f02f66) | Half the context switches in Python. Decode 1.45 to 1.77 s, and with PyPI's 1.83 to 1.73 | Removed |
 | Send each distinct value once | `dictionary_encode`, with 2 million distinct, takes 5 core-s for the strings and over 1 for the codes, and `take` 1.3 | Dearer than sending them |
 | Batches of 0.27 to 4 MB; gRPC's window, frame, read and write sizes | Within the noise or worse, mostly in three calls each | |
+
+The first two rows together were then timed against 76680ac4 on a quiet 32-core EPYC (family 25), in turns, with the page's command. These are each run's median seconds, and the worst turn.
+
+| | Load | Encode | Decode |
+|---|---|---|---|
+| One stream, before | 1.56, 1.48, 1.60 (1.70) | 1.32, 1.18, 1.22 (1.94) | 4.76, 1.87, 1.95 (4.98) |
+| After | 1.43, 1.31, 1.33 (1.50) | 1.17, 1.07, 1.18 (1.20) | 1.45, 1.55, 1.53 (1.84) |
+| Share of Java's rate, before | 0.27, 0.31, 0.30 | 0.18, 0.20, 0.24 | 0.18, 0.45, 0.44 |
+| After | 0.32, 0.37, 0.36 | 0.20, 0.20, 0.23 | 0.56, 0.48, 0.50 |
+| Four streams, before | 0.85 (0.95) | 0.65 (0.68) | 1.10 (1.16) |
+| After | 0.83, 0.90, 0.92 (0.99) | 0.62, 0.62, 0.68 (0.78) | 1.07, 1.09, 1.19 (1.23) |
+
+A decode answers with no codes, so its gain is the first row's. The gains of load and encode were not split between the two. Narrow codes may well have a part in them,
+but they add a field to the protocol, and the default of four streams gains nothing.
+
+The target stays missed. It allows an encode about 0.4 s, which is 2 GB/s through one connection, and pyarrow moves at most 1.1 to a server that does nothing.
+
+A time limit cut off two runs on four streams, and all on a small input. On the 3 cores, one run of 415,000 rows with both changes gave shares of 0.84, 0.80 and 1.11.
 
 Not tried: Netty copies HTTP/2 frames that straddle TLS records (`expandCumulation`), the commonest stack of the gateway's network thread in an encode. Only gRPC's internal API reaches that, and Python is the slower end.
 

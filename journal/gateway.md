@@ -156,7 +156,7 @@ A decode faulted in 1 GB to keep 0.66, because glibc trims gRPC's freed buffers.
 | Option | Medians of turns, at load averages of 20 to 90 | |
 |---|---|---|
 | **Free one block of 30 MiB, after which glibc trims less** (008276ac) | Decode, nine calls each: 1.60 to 1.48 s (worst 2.52 to 1.79), and 248,000 faults to 143,000. With PyPI's pyarrow 25 for conda's 23: 1.63 to 1.42 (2.05 to 1.67). Encode: 1.06 to 1.05, and 1.06 to 0.97 | Kept |
-| Answer with 32-bit codes, and widen them in Python (a0fb2d83, the branch `narrow-codes`) | Encode, in three series: 1.09 to 0.99 s, 1.05 to 1.09, 0.97 to 0.92 | Not merged: see below |
+| Answer with 32-bit codes, and widen them in Python (eb77d562) | Encode, in three series: 1.09 to 0.99 s, 1.05 to 1.09, 0.97 to 0.92 | Removed: see below |
 | Copy each answered batch into Arrow's pool (16f02f66) | Decode 1.45 to 1.34 s alone, but 1.50 to 1.65 on top of the first row | Removed |
 | Socket writes of 1 MiB in the gateway (16f02f66) | Half the context switches in Python. Decode 1.45 to 1.77 s, and with PyPI's 1.83 to 1.73 | Removed |
 | Send each distinct value once | `dictionary_encode`, with 2 million distinct, takes 5 core-s for the strings and over 1 for the codes, and `take` 1.3 | Dearer than sending them |

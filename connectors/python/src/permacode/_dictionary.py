@@ -105,8 +105,7 @@ class Dictionary:
         self, table: Table, column: str, request: Mapping[str, object]
     ) -> tuple[Coded[Table], Mapping[bytes, bytes]]:
         name = f"{column}_code"
-        narrow = self._call({**request, "narrow": True}, _column_of(table, column, name))
-        answer = _cast(narrow, pa.int64())
+        answer = self._call(request, _column_of(table, column, name))
         facts = answer.schema.metadata
         coded = Coded(
             _with_answer(table, name, answer),
@@ -132,12 +131,7 @@ def _column_of(table: object, column: str, new_name: str) -> pa.Table:
         arrow = frame.to_arrow([column])
     except (pa.ArrowException, OverflowError) as failure:
         raise Refused(f"The column {column!r} has no one type of Arrow's: {failure}") from None
-    return _cast(arrow, _plain(arrow.field(0).type))
-
-
-def _cast(column: pa.Table, kind: pa.DataType) -> pa.Table:
-    """Keeps the marks."""
-    return column.cast(column.schema.set(0, column.field(0).with_type(kind)))
+    return arrow.cast(arrow.schema.set(0, arrow.field(0).with_type(_plain(arrow.field(0).type))))
 
 
 def _plain(kind: pa.DataType) -> pa.DataType:

@@ -293,13 +293,6 @@ class Versions(GatewayTest):
             self.call("load", ["r"], id="again")
         self.assertEqual(self.newest(), told["version"])
 
-    def test_narrow_codes_are_the_same_in_32_bits(self) -> None:
-        cells = [None if n % 7 == 0 else f"narrow {n}" for n in range(80_001)]
-        for op in ("load", "encode"):
-            narrow, wide = self.call(op, cells, narrow=True), self.call("encode", cells)
-            self.assertEqual((narrow.field(0).type, wide.field(0).type), (pa.int32(), pa.int64()))
-            self.assertEqual(rows(narrow), rows(wide))
-
     def test_parts_commit_as_one_version(self) -> None:
         def load(part: int) -> pa.Table:
             return self.call("load", ["both", f"only {part}"], id="parts", part=part, parts=2)

@@ -50,7 +50,6 @@ class Package(unittest.TestCase):
     def test_every_kind_of_table_gets_the_same_codes_and_keeps_its_nulls(self) -> None:
         first = self.users.load(pa.table({"u": USERS}), "u")
         self.assertEqual((first.version, first.size, first.new), (1, 2, 2))
-        self.assertEqual(first.table["u_code"].type, pa.int64())
         tables: list[Any] = [
             pa.table({"u": pa.array(USERS, pa.string_view())}),
             pd.DataFrame({"u": USERS}, index=[7, 7, 3, 1]),

@@ -2,10 +2,8 @@ package dev.permacode.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.gateway.arrow.CodeWidth;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.arrow.IpcMessage;
@@ -21,14 +19,6 @@ import org.junit.jupiter.api.Test;
 /** What no stock client would send. FlightTest checks the reader and writer against pyarrow. */
 final class ArrowStreamTest {
   private final Random random = new Random(1);
-
-  @Test
-  void codesAreNarrowOnlyWhileAllFit() {
-    assertThat(CodeWidth.of(new Mark("5c1f0e6a9b2d7c43", 1, (1L << 31) - 1, ""), true))
-        .isEqualTo(CodeWidth.INT32);
-    assertThat(CodeWidth.of(new Mark("5c1f0e6a9b2d7c43", 1, 1L << 31, ""), true))
-        .isEqualTo(CodeWidth.INT64);
-  }
 
   @Test
   void aDamagedStreamIsReadOrRefused() {

@@ -26,9 +26,9 @@ import org.apache.arrow.flatbuf.Utf8;
 public final class ColumnWriter {
   private ColumnWriter() {}
 
-  public static IpcMessage codeSchema(Mark mark, CodeWidth width, Map<String, ?> metadata) {
+  public static IpcMessage codeSchema(Mark mark, Map<String, ?> metadata) {
     FlatBufferBuilder header = new FlatBufferBuilder();
-    int type = Int.createInt(header, Byte.SIZE * width.bytes, true);
+    int type = Int.createInt(header, Long.SIZE, true);
     return schema(header, field(header, "code", Type.Int, type, Map.of(Mark.KEY, mark)), metadata);
   }
 
@@ -72,10 +72,10 @@ public final class ColumnWriter {
   }
 
   /** A row without a code is null. */
-  public static IpcMessage batch(Codes codes, CodeWidth width) {
+  public static IpcMessage batch(Codes codes) {
     int rows = codes.count();
-    Batch batch = new Batch(rows, codes.gaps(), codes::has, width.bytes * rows);
-    width.put(codes, batch.buffer(1));
+    Batch batch = new Batch(rows, codes.gaps(), codes::has, Long.BYTES * rows);
+    batch.buffer(1).asLongBuffer().put(codes.array());
     return batch.message();
   }
 

@@ -19,7 +19,6 @@ import dev.permacode.core.security.Identity;
 import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.gateway.arrow.CodeWidth;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.service.Assigners;
@@ -67,13 +66,13 @@ public final class BulkCalls {
         switch (op) {
           case "load" -> {
             role.require(Role.LOAD);
-            yield () -> load(fields.narrow(), fields.whole(Request.Load::bulk), streams);
+            yield () -> load(fields.whole(Request.Load::bulk), streams);
           }
           case "get_or_assign" -> {
             role.require(Role.LOAD);
             yield () -> getOrAssign(fields.whole(Request.Assign::of), streams, caller, turn);
           }
-          case "encode" -> () -> encode(fields.narrow(), fields.whole(Request.Encode::of), streams);
+          case "encode" -> () -> encode(fields.whole(Request.Encode::of), streams);
           case "decode" -> () -> decode(fields.whole(Request.Decode::of), streams);
           default ->
               throw PermacodeException.invalid(
@@ -92,7 +91,7 @@ public final class BulkCalls {
         });
   }
 
-  private void load(boolean narrow, Request.Load request, Streams streams) {
+  private void load(Request.Load request, Streams streams) {
     try (Load load = dictionaries.named(request.dictionary()).begin(request.options())) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       try {
@@ -105,11 +104,10 @@ public final class BulkCalls {
       }
       streams.checkCommitAsked();
       LoadResult result = load.commit();
-      CodeWidth width = CodeWidth.of(result.mark(), narrow);
       streams.sendSchema(
-          ColumnWriter.codeSchema(result.mark(), width, dictionaries.report(request, result)));
+          ColumnWriter.codeSchema(result.mark(), dictionaries.report(request, result)));
       if (request.options().wantCodes()) {
-        rows.sendCodes(width, streams::sendBatch);
+        rows.sendCodes(streams::sendBatch);
       }
     }
   }
@@ -120,9 +118,8 @@ public final class BulkCalls {
     streams.checkCommitAsked();
     Assigned assigned = assigners.getOrAssign(caller, request, values, turn);
     streams.sendSchema(
-        ColumnWriter.codeSchema(
-            assigned.mark(), CodeWidth.INT64, dictionaries.report(request, assigned)));
-    streams.sendBatch(ColumnWriter.batch(assigned.codes(), CodeWidth.INT64));
+        ColumnWriter.codeSchema(assigned.mark(), dictionaries.report(request, assigned)));
+    streams.sendBatch(ColumnWriter.batch(assigned.codes()));
   }
 
   private static Strings readFew(ColumnReader column) {
@@ -135,7 +132,7 @@ public final class BulkCalls {
     return values;
   }
 
-  private void encode(boolean narrow, Request.Encode request, Streams streams) {
+  private void encode(Request.Encode request, Streams streams) {
     Snapshot snapshot = dictionaries.at(request);
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
       ValueRows rows = new ValueRows(scheduler, lanes);
@@ -144,11 +141,10 @@ public final class BulkCalls {
       if (!request.missesAreNull()) {
         rows.requireCodes(snapshot);
       }
-      CodeWidth width = CodeWidth.of(snapshot.mark(), narrow);
       streams.sendSchema(
           ColumnWriter.codeSchema(
-              snapshot.mark(), width, dictionaries.report(request, snapshot, rows.invalid())));
-      rows.sendCodes(width, streams::sendBatch);
+              snapshot.mark(), dictionaries.report(request, snapshot, rows.invalid())));
+      rows.sendCodes(streams::sendBatch);
     }
   }
 

@@ -6,7 +6,6 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.env.InOrder;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.gateway.arrow.CodeWidth;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.arrow.IpcMessage;
@@ -92,14 +91,14 @@ final class ValueRows {
     return lanes.stream().mapToLong(lane -> lane.stream.invalid()).sum();
   }
 
-  void sendCodes(CodeWidth width, Consumer<IpcMessage> send) {
-    try (InOrder<IpcMessage> batches = inLanes(InOrder.each(runs, run -> codesOf(run, width)))) {
+  void sendCodes(Consumer<IpcMessage> send) {
+    try (InOrder<IpcMessage> batches = inLanes(InOrder.each(runs, ValueRows::codesOf))) {
       batches.forEach(send);
     }
   }
 
-  private static IpcMessage codesOf(Run run, CodeWidth width) {
-    return ColumnWriter.batch(run.stream.nextCodes(run.rows), width);
+  private static IpcMessage codesOf(Run run) {
+    return ColumnWriter.batch(run.stream.nextCodes(run.rows));
   }
 
   private final class Lane implements Origin {

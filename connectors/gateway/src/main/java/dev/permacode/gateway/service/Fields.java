@@ -115,10 +115,6 @@ public final class Fields {
     return field(name, JsonNode::isInt, "a small whole number").map(JsonNode::intValue);
   }
 
-  public boolean narrow() {
-    return flag("narrow").orElse(false);
-  }
-
   public boolean binary() {
     return flag("binary").orElse(false);
   }

@@ -583,3 +583,10 @@ The rarest requirement, `LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS`, was met by 33 of
 
 Seed 6102840 failed at 5a36901e: a move stood still for minutes. After a `Chase` in vain the leader lets loads run for three times as long, with no bound, and its clock had stepped by 133 s during one.
 A paused leader that kept the lead would so have held up that dictionary's moves, rescues too. The rest is now 15 s at most, and `ChaseTest` fails without that.
+`FolderOutput.publish` also backs off by a multiple of its last try, with no bound. That was only read, and left: it delays the paused writer alone.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 5a36901e | 5,000 from 6100001 | 6102840, above |
+| 5dfd97f3 | 2,500 from 6105001 | None |
+| f98e6ac9 | 3,500 from 6107501 | 6108874: [an erased value stayed on a disk](bugs/erase-overlooks-an-unfinished-slab.md) |

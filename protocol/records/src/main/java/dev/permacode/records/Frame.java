@@ -66,6 +66,11 @@ public final class Frame {
 
   /** Reads the frame at the end of a file. */
   public static <T> T read(Class<T> type, Disk.File file, String name) {
+    return decode(type, bytesAtEndOf(file, name), name);
+  }
+
+  /** The same frame, for {@link #decode}. */
+  public static byte[] bytesAtEndOf(Disk.File file, String name) {
     long end = file.size() - TRAILER;
     if (end < 0) {
       throw damaged(name);
@@ -82,7 +87,7 @@ public final class Frame {
     }
     byte[] frame = new byte[length + TRAILER];
     file.read(end - length, frame, 0, frame.length);
-    return decode(type, frame, name);
+    return frame;
   }
 
   private static boolean hasChecksum(Disk.File file, long start, int expected) {

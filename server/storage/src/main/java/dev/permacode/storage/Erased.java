@@ -116,6 +116,7 @@ public final class Erased {
   /**
    * The files that may still have an erased string. Every slab counts, in use or not. A staged one
    * may have any string that got its code after it was checked, since a rebase drops no bytes.
+   * Stray pages may have any string at all.
    */
   Set<PackFile> toRewrite(Collection<PackFile> files, Collection<ShardHolding> shards) {
     if (isEmpty()) {
@@ -127,9 +128,11 @@ public final class Erased {
     return files.stream()
         .filter(
             file ->
-                file.slabs().stream()
-                    .anyMatch(
-                        slab -> mayBeIn(slab.header(), ends.getOrDefault(slab, Long.MAX_VALUE))))
+                file.hasStrayPages()
+                    || file.slabs().stream()
+                        .anyMatch(
+                            slab ->
+                                mayBeIn(slab.header(), ends.getOrDefault(slab, Long.MAX_VALUE))))
         .collect(Collectors.toSet());
   }
 

@@ -163,6 +163,9 @@ public interface Holdings extends AutoCloseable {
 
   List<Integer> shardsInFiles();
 
+  /** Whether a file has the pages of an unfinished slab, which may be of any shard. */
+  boolean hasStrayPages();
+
   long bytes();
 
   @Override

@@ -30,6 +30,7 @@ final class PackFile implements StoredFile {
   private volatile long size;
   private volatile long modified;
   private volatile boolean leftUnread;
+  private volatile boolean hasStrayPages;
 
   PackFile(Scheduler scheduler, Cache cache, String name, CachedFile file) {
     this.scheduler = scheduler;
@@ -43,7 +44,8 @@ final class PackFile implements StoredFile {
     PackFile pack = new PackFile(scheduler, cache, name, cache.open(name));
     try {
       pack.noteModified(cache.disk().modified(name));
-      PackDirectory directory = pack.directoryIn(pack.file);
+      byte[] frame = Frame.bytesAtEndOf(pack.file, name);
+      PackDirectory directory = Frame.decode(PackDirectory.class, frame, name);
       if (directory.dictionary() != spec.id() || directory.shards() != spec.shards()) {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
       }
@@ -51,6 +53,7 @@ final class PackFile implements StoredFile {
           .entries()
           .forEach(
               entry -> pack.add(SlabHeader.of(entry.header()), entry.extents()).setUnread(true));
+      pack.noteComplete(frame.length);
       return pack;
     } catch (PermacodeException e) {
       pack.close();
@@ -58,14 +61,10 @@ final class PackFile implements StoredFile {
     }
   }
 
-  private PackDirectory directoryIn(Disk.File stored) {
-    return Frame.read(PackDirectory.class, stored, name);
-  }
-
   /** Whether a file ends with this one's directory, and so is this one or a copy of it. */
   boolean hasDirectoryOf(Disk.File stored) {
     try {
-      List<PackDirectory.Entry> entries = directoryIn(stored).entries();
+      List<PackDirectory.Entry> entries = Frame.read(PackDirectory.class, stored, name).entries();
       List<Slab> own = slabs();
       return entries.size() == own.size()
           && IntStream.range(0, own.size()).allMatch(i -> describes(entries.get(i), own.get(i)));
@@ -170,8 +169,15 @@ final class PackFile implements StoredFile {
     return leftUnread;
   }
 
-  void noteSynced() {
+  void noteComplete(int directoryBytes) {
     size = file.size();
+    long pages = slabs().stream().mapToLong(slab -> slab.header().pages()).sum();
+    hasStrayPages = size - directoryBytes > pages * Pages.STORED_BYTES;
+  }
+
+  /** Whether a build or a copy that failed has left pages here, which no slab accounts for. */
+  boolean hasStrayPages() {
+    return hasStrayPages;
   }
 
   /** Reads whichever file has the name now. */

@@ -412,6 +412,11 @@ final class PackHoldings implements Holdings {
     return headers().map(SlabHeader::shard).distinct().toList();
   }
 
+  @Override
+  public boolean hasStrayPages() {
+    return files().stream().anyMatch(PackFile::hasStrayPages);
+  }
+
   private Stream<SlabHeader> headers() {
     return files().stream().flatMap(file -> file.slabs().stream()).map(Slab::header);
   }

@@ -152,7 +152,7 @@ final class PackWriter implements AutoCloseable {
         Frame.encode(PackDirectory.class, new PackDirectory(spec.id(), spec.shards(), entries));
     append(directory, directory.length);
     writing.file().sync();
-    writing.pack().noteSynced();
+    writing.pack().noteComplete(directory.length);
     writing.pack().noteModified(disk.modified(name + StoredFile.UNFINISHED));
     check.accept(writing.pack());
     disk.rename(name + StoredFile.UNFINISHED, name);

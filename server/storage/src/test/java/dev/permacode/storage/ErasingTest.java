@@ -1,7 +1,9 @@
 package dev.permacode.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -9,9 +11,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasingTest {
   private static final int STRINGS = 20_000;
+  private static final String SECRET = "to be erased";
 
   @Test
   void aRewriteLeavesTombstonesForJustTheErasedStringsOfALargeBlock() {
@@ -39,5 +44,35 @@ class ErasingTest {
                 .forEach(i -> tombstones.add(first + i + 1L)));
     assertThat(tombstones.build().toArray()).isEqualTo(erased);
     assertThat(slab.header().length()).isLessThan(17L * STRINGS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileIsRewrittenForThePagesOfASlabThatWasNeverFinished(boolean restarts) {
+    Reference reference = new Reference(1, 64, 1);
+    TestReplica replica = new TestReplica(reference, 1);
+    Reference.Load first = reference.begin(List.of("kept"));
+    byte[] page = Arrays.copyOf(SECRET.getBytes(ISO_8859_1), Pages.STORED_BYTES);
+    replica.stage(first, replica, pack -> pack.append(page, page.length));
+    reference.commit(first);
+    replica.follow();
+    TestReplica.load(List.of(SECRET), replica);
+    if (restarts) {
+      replica.restart();
+    }
+    replica.tidy();
+    assertThat(packsWithTheSecret(replica)).hasSize(2);
+
+    replica.holdings.noteErased(new int[1], new long[] {2});
+    replica.tidy();
+
+    assertThat(replica.holdings.bytesToErase()).isEmpty();
+    assertThat(packsWithTheSecret(replica)).isEmpty();
+  }
+
+  private static List<String> packsWithTheSecret(TestReplica replica) {
+    return replica.files(StoredFile.SUFFIX).stream()
+        .filter(name -> new String(replica.disk.bytesOf(name), ISO_8859_1).contains(SECRET))
+        .toList();
   }
 }

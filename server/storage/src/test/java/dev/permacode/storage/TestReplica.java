@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Every shard of a dictionary on one disk, driven as a node drives them. */
@@ -59,6 +60,10 @@ final class TestReplica {
 
   /** As if copied from the server, on whose chain the strings are found to be new. */
   void stage(Reference.Load load, TestReplica server) {
+    stage(load, server, _ -> {});
+  }
+
+  void stage(Reference.Load load, TestReplica server, Consumer<PackWriter> beforeSeal) {
     try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), spec, Priority.LOAD)) {
       List<StagedSegment> segments = new ArrayList<>();
       for (ShardHolding holding : holdings.shards()) {
@@ -72,6 +77,7 @@ final class TestReplica {
           segments.add(writer.finish(load.id(), found.checked));
         }
       }
+      beforeSeal.accept(pack);
       holdings.addStaged(pack.seal(), segments);
     }
   }

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +52,9 @@ final class Erasures {
     Set<Integer> shards = new TreeSet<>(known.shards);
     placed().forEach(shards::add);
     shards.addAll(holdings.shardsInFiles());
+    if (holdings.hasStrayPages()) {
+      IntStream.range(0, holdings.spec().shards()).forEach(shards::add);
+    }
     int[] numbers = shards.stream().mapToInt(shard -> shard).toArray();
     for (long reached = shards.equals(known.shards) ? known.version : 0; reached < version; ) {
       Reply.Erased some =

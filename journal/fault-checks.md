@@ -590,3 +590,4 @@ A paused leader that kept the lead would so have held up that dictionary's moves
 | 5a36901e | 5,000 from 6100001 | 6102840, above |
 | 5dfd97f3 | 2,500 from 6105001 | None |
 | f98e6ac9 | 3,500 from 6107501 | 6108874: [an erased value stayed on a disk](bugs/erase-overlooks-an-unfinished-slab.md) |
+| e1ad3699 | 1,000 from 6111001 | None |

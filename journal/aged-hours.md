@@ -135,3 +135,20 @@ As of a83d1b84, traced, with both ages' rigs sharing 6 cores.
 
 In the 33.2, one node's figure rose to 60 KiB, and it did in no other hour of the old version. So the earlier 34 s at two years was most likely the price too.
 A year's steady hour is 0.3 to 0.5 s slower than at first, and so is its disk. That row was not run in turns with the old version, and the cause is not known.
+
+## 45 days again, for 0.5.0
+
+At 327505f3, with `--nodes 32 --shrink 64 --writers 16` and cold writers, on 28 cores of a shared machine. Each of three runs started the nodes afresh.
+
+| | Seconds | Strikes | The busiest disk's |
+|---|---|---|---|
+| The first usual hour | 3.3, 2.6, 2.1 | 0 | 1.5, 1.5, 2.0 |
+| Evicted | 2.2, 2.2, 1.9 | 0 | 1.5, 1.5, 1.5 |
+| Uneven | 2.5, 3.0, 2.3 | 0 | 1.1, 2.0, 1.5 |
+| Killed | 5.3, 6.1, 5.5 | 1 | 4.1, 4.0, 3.8 |
+| Frozen | 5.3, 5.6, 5.0 | 1 | 2.4, 4.0, 2.5 |
+| Slow | 2.6, 3.1, 2.2 | 0 | 2.3, 2.0, 2.2, at the usual rates |
+| Until ready; the hour after | 27.4, 27.2, 27.4; 2.8, 2.9, 2.9 | 0 | 24.2 to 24.3; 2.0 to 2.2 |
+
+Every goal is met, but the medians are 0.2 to 0.9 s above [the first ones](#failures). Hours on uncapped disks took as long, with medians of 2.2 to 2.7 s, so the processor sets them: the cold writers take about 21 core-seconds.
+The two versions were not run in turns.

@@ -56,21 +56,26 @@ A run fails unless each is reported under its own rule.
 
 ## Counts
 
-| | 76680ac4 |
-|---|---|
-| Seeds; minutes under faults | 11 to 16; 26 |
-| Rounds of faults of nodes, disks, gateways or MinIO | 91 |
-| Faults of workers; commands signalled | 91; 326 |
-| Versions; those of several joined calls | 8,755; 1,369 |
-| Runs of loads, one for each part and column; their codes | 7,362; 504,342 |
-| Answered reads; answered `get_or_assign` | 11,853; 7,584 |
-| Hours' folders read back; those in S3 | 246; 68 |
-| Questions to tables | 177 |
-| Lifetimes; backups of busy dictionaries | 40; 22 |
-| Faults right after a large commit; those seen to leave under three copies | 23; 9 |
-| Slowest recovery; slowest command | 56 s; 57 s |
-| Plants caught | 127 of 127 |
-| Violations | 0 |
+| | 76680ac4 | 70680cc6 | ce92da3e |
+|---|---|---|---|
+| Seeds; minutes under faults | 11 to 16; 26 | 21; 5 | 31 to 33; 12 |
+| Rounds of faults of nodes, disks, gateways or MinIO | 91 | 16 | 36 |
+| Faults of workers; commands signalled | 91; 326 | 20; 112 | 48; 209 |
+| Versions; those of several joined calls | 8,755; 1,369 | 1,834; 231 | 4,465; 610 |
+| Runs of loads, one for each part and column; their codes | 7,362; 504,342 | 1,712; 218,328 | 4,105; 340,754 |
+| Answered reads; answered `get_or_assign` | 11,853; 7,584 | 2,734; 1,274 | 6,774; 3,362 |
+| Hours' folders read back; those in S3 | 246; 68 | 88; 19 | 124; 46 |
+| Questions to tables | 177 | 68 | 99 |
+| Lifetimes; backups of busy dictionaries | 40; 22 | 7; 9 | 16; 27 |
+| Faults right after a large commit; those seen to leave under three copies | 23; 9 | 3; 2 | 6; 1 |
+| Slowest recovery; slowest command | 56 s; 57 s | 15 s; 21 s | 20 s; 26 s |
+| Plants caught | 127 of 127 | 25 of 25 | 72 of 72 |
+| Violations | 0 | 0 | 0 |
+
+Seed 22 was stopped as it began, to move on to ce92da3e, which has the fix of erasure in e1ad3699. Two scripts without faults also pass there:
+
+- Nine mixes of string lengths are loaded by a worker that uses vectors, encoded by a cold command, and decoded before and after an erasure. Then three large loads start at once.
+- Four times, an erase or a drop comes right after a large commit, and no node's files keep the bytes.
 
 ## Finds
 
@@ -84,3 +89,5 @@ One message contradicts itself. When a shard loses its majority under `--own-fil
 Several columns are staged outside `OwnPart`, which would have removed the first.
 
 The 56 s and 57 s are both from seed 13, which had frozen, full and dead disks. Its logs were not kept, so their cause is not known.
+
+The recorder missed the leak that e1ad3699 fixes, which [the simulator](../docs/simulator.md) found: it never searches the disks for erased bytes after a fault.

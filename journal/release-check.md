@@ -101,3 +101,41 @@ At 51e9cea0, which is 76680ac4 with the change of 0b90b30f. The first row is `ho
 
 A tenth was 2.6 times as fast as DuckDB on a busy host, and is 1.7 on this quiet one. Our time is the same, and DuckDB's fell from 1.18 s to 0.82.
 An export of UUIDs is near the disk's limit: `dd` takes four fifths of its time, and DuckDB flushes nothing. A warm worker still loses to DuckDB on 20,000 files.
+
+### The standard hour
+
+c2d82069 (0.4.0) ran `bin/bench hourly --build-with-codes`, in turns with 2c9dd952 (0.5.0), which added `--duckdb --plan UUID --rest 5 --hours 8`. So only 0.5.0 rested before its loads. Core-seconds are counted until the nodes are idle.
+
+| Turn | The first load: seconds; core-seconds | Hours: seconds | Core-seconds |
+|---|---|---|---|
+| 1: 0.4.0 | 59.9; 740 | 6.09, 4.49, 4.22 | 97.5, 92.0, 79.4 |
+| 1: 0.5.0 | 33.6; 293 | 1.63, 1.38, 1.28, 1.28, 1.27, 1.28, 1.39, 1.26 | 41.8, 34.2, 32.2, 33.3, 34.4, 31.5, 35.2, 31.9 |
+| 1: DuckDB | 13.3; 269 | 4.32, 4.35, 5.31, 5.53, 4.99, 5.60, 5.29, 5.76 | 102, 102, 121, 124, 116, 127, 127, 134 |
+| 2: 0.4.0 | 38.1; 434 | 4.37, 7.13, 3.60 | 79.4, 82.4, 74.1 |
+| 2: 0.5.0 | 33.5; 292 | 1.67, 1.44, 1.43, 1.40, 1.45, 1.48, 1.49, 1.42 | 43.1, 35.3, 35.8, 35.8, 38.4, 39.8, 39.6, 36.9 |
+| 2: DuckDB | 8.69; 207 | 4.87, 4.92, 4.75, 5.76, 4.96, 4.93, 5.50, 5.86 | 109, 110, 110, 112, 114, 115, 123, 137 |
+| 3: 0.4.0 | 43.8; 441 | 4.33, 4.07, 3.85 | 87.9, 83.8, 78.1 |
+| 3: 0.5.0 | 37.0; 313 | 1.59, 1.30, 1.33, 1.35, 1.42, 1.40, 1.41, 1.38 | 42.5, 33.3, 32.4, 36.0, 38.1, 37.1, 37.9, 33.4 |
+| 3: DuckDB | 9.31; 214 | 4.53, 4.55, 4.52, 4.74, 5.84, 4.88, 5.01, 5.48 | 106, 103, 106, 110, 123, 114, 117, 122 |
+
+| Medians of all turns | Seconds | Core-seconds | Theirs over 0.5.0's |
+|---|---|---|---|
+| 0.5.0 | 1.40 | 35.8 | |
+| DuckDB | 4.97 | 114 | 3.6; 3.2. The goal of 5 is missed |
+| 0.5.0's first three hours | 1.43 | 35.3 | |
+| 0.4.0's three | 4.33 | 82.4 | 3.0; 2.3 |
+
+Turn by turn, 0.5.0 was 4.13, 3.42 and 3.46 times as fast as DuckDB. With all work between hours, its means were 36.6, 40.7 and 38.8 core-seconds. `dd` of the first load's bytes took 16.6, 17.7 and 5.3 s.
+
+### The store's own time
+
+`bin/bench s3 --hours 4` followed the third turn at once, on its dictionary of 500 million, with restarted nodes and MinIO on the same disk.
+
+| | Seconds | Core-seconds |
+|---|---|---|
+| Local | 3.64, 4.12, 1.41, 1.35 | 97, 40, 41, 39 |
+| From and to MinIO | 2.59, 2.19, 5.31, 5.48 | 59, 48, 47, 47 |
+| curl, for those bytes | 0.34, 0.36, 0.35, 0.97 | |
+
+The store's own time does not explain the miss of 1.3 times: the best hour on MinIO took 0.84 s more than the best local one, and curl needs 0.35.
+Three hours took over 4 s with the usual core-seconds. They presumably waited for the disk, but their phases were not kept. `columns` was not run again.

@@ -591,3 +591,7 @@ A paused leader that kept the lead would so have held up that dictionary's moves
 | 5dfd97f3 | 2,500 from 6105001 | None |
 | f98e6ac9 | 3,500 from 6107501 | 6108874: [an erased value stayed on a disk](bugs/erase-overlooks-an-unfinished-slab.md) |
 | e1ad3699 | 1,000 from 6111001 | None |
+
+The suite's own seed 3252 then failed, at 227ef628: `verify` said for ever that a sealed file of the catalog was being repaired. It had rotted on one voter, whose snapshot still named it.
+The other two had taken later snapshots that did not, and had deleted theirs. In a quiet cluster the first voter had no reason to take another.
+It now takes one whenever no voter has a file that it lacks. `SealedVersionsTest` fails without that.

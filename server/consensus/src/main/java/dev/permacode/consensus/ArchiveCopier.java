@@ -37,8 +37,11 @@ final class ArchiveCopier {
   void run() {
     while (voter.await(() -> !files.damaged().isEmpty(), Scheduler.FOREVER)) {
       for (long id : files.damaged()) {
-        if (!voter.isClosed() && !files.recheck(id)) {
-          fetch(id, post.locate(voter.read(voter.log::roster)));
+        if (!voter.isClosed()
+            && !files.recheck(id)
+            && !fetch(id, post.locate(voter.read(voter.log::roster)))) {
+          // The others may have deleted it because their later snapshots don't need it.
+          applier.snapshotIfAhead();
         }
       }
       voter.change(() -> {});

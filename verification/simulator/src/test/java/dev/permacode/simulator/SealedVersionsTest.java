@@ -121,4 +121,32 @@ class SealedVersionsTest extends ScriptedCluster {
     scene.world.runFor(A_WHILE);
     assertThat(sealedOn(scene.host(0))).isNotEmpty().doesNotContainAnyElementsOf(files);
   }
+
+  @Test
+  void aVoterGivesUpALostFileThatTheOthersNoLongerNeed() {
+    loadAndDecodeAll();
+    String file = sealedOn(scene.host(0)).getFirst();
+    create("other");
+    call(it -> it.drop(IDS));
+    for (Host host : List.of(scene.host(1), scene.host(2))) {
+      makeItTakeASnapshot(host);
+      assertThat(sealedOn(host)).doesNotContain(file);
+    }
+    assertThat(sealedOn(scene.host(0))).contains(file);
+
+    scene.host(0).drive().loseFile(file);
+    call(it -> it.dictionary("other").verify(0));
+    scene.world.runFor(A_WHILE);
+    assertThat(call(it -> it.dictionary("other").verify(0)).problems()).isEmpty();
+    scene.awaitStatus(status -> status.problems().isEmpty());
+  }
+
+  private void makeItTakeASnapshot(Host host) {
+    host.drive().names().stream()
+        .filter(name -> name.contains("snapshot-"))
+        .toList()
+        .forEach(host.drive()::loseFile);
+    call(it -> it.dictionary("other").verify(0));
+    scene.world.runFor(A_WHILE);
+  }
 }

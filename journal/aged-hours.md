@@ -151,4 +151,10 @@ At 327505f3, with `--nodes 32 --shrink 64 --writers 16` and cold writers, on 28 
 | Until ready; the hour after | 27.4, 27.2, 27.4; 2.8, 2.9, 2.9 | 0 | 24.2 to 24.3; 2.0 to 2.2 |
 
 Every goal is met, but the medians are 0.2 to 0.9 s above [the first ones](#failures). Hours on uncapped disks took as long, with medians of 2.2 to 2.7 s, so the processor sets them: the cold writers take about 21 core-seconds.
-The two versions were not run in turns.
+
+So the usual hour was run in turns with 76680ac4, which is from before these changes, on one cluster and 32 cores that were nearly idle. It is no slower.
+
+| Seconds, with no strike | First turn | Second | Third |
+|---|---|---|---|
+| 76680ac4 | 1.8, 1.5, 1.4 | 1.9, 1.9, 1.8 | 2.3, 2.3, 1.8 |
+| 8e1a9b54 | 1.9, 1.8, 1.7 | 1.9, 1.7, 1.3 | 1.5, 1.8, 1.4 |

@@ -168,3 +168,5 @@ and in the next two clusters it was ordinary. The other 249 used what they did w
 **Such a machine is never passed over.** It was a second or two late, and got on all the while. `Stragglers` wants its stand-ins to be four times as quick, and with `--own-files` nobody can do its worker's part. That, and not the median machine's cost, is the thing to change next.
 
 **1,000 nodes.** In hours 4 to 6 the nodes' compilers took 280 core-seconds an hour, their network threads 146, and the workers 135 in all. Four nodes compile the same code on two cores, and that alone is 0.6 s of every core. Two hours at once took 1.8 times the median hour.
+
+**30 billion strings** were begun on this code too, but the machines were lost before the results were fetched. That half of question 10 is open.

@@ -139,3 +139,15 @@ Turn by turn, 0.5.0 was 4.13, 3.42 and 3.46 times as fast as DuckDB. With all wo
 
 The store's own time does not explain the miss of 1.3 times: the best hour on MinIO took 0.84 s more than the best local one, and curl needs 0.35.
 Three hours took over 4 s with the usual core-seconds. They presumably waited for the disk, but their phases were not kept. `columns` was not run again.
+
+### Overlapping hours
+
+`bin/bench overlap --scale 0.3`, in turns, before and after large loads began to [wait for the worker](overlap.md#waiting-for-the-worker).
+
+| Eight hours | At once: seconds | Core-seconds | In a row: seconds | Core-seconds |
+|---|---|---|---|---|
+| dff4ba1c | 9.24, 7.24, 8.24 | 207, 153, 167 | 5.12, 4.47, 4.80 | 99, 85, 88 |
+| 86a8d3a1 (0.5.0) | 6.62, 6.51, 6.94 | 101, 102, 105 | 4.79, 4.41, 4.73 | 87, 81, 85 |
+
+Waiting saves a fifth of the time and two fifths of the work. The second load ends after 1.2 to 1.3 s, against 4.0 to 5.9.
+At once is still slower than in a row. The first three loads end 0.6 to 0.7 s apart, and the rest 0.8 to 1.3. The cause was not traced.

@@ -595,3 +595,11 @@ A paused leader that kept the lead would so have held up that dictionary's moves
 The suite's own seed 3252 then failed, at 227ef628: `verify` said for ever that a sealed file of the catalog was being repaired. It had rotted on one voter, whose snapshot still named it.
 The other two had taken later snapshots that did not, and had deleted theirs. In a quiet cluster the first voter had no reason to take another.
 It now takes one whenever no voter has a file that it lacks. `SealedVersionsTest` fails without that.
+
+### A flood that was rightly refused
+
+`QuickRunTest` failed once at 141f4bc2, by the checker's mistake. A new dictionary had taken several small loads of mostly known strings, and held about 200. Two loads that would add 14,723 and 35,332 were then refused
+as a wrong column, as the manual says. The checker took every invalid load for a refused spelling.
+
+Giving the writers `--max-new` would have changed the workload, and hidden a guard that refuses too much. `Floods` excuses only that message, and only if the record shows over 10,000 unknown strings, tenfold growth,
+and fewer known strings than 1% of the rows. It does not count the mostly known loads before, since a record doesn't show what an overlapping load knew.

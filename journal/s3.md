@@ -108,6 +108,6 @@ There curl took 0.06 s to get the input, which is what reading loses, and 0.045 
 The stand-in took 22 s at first, as each answer waited for a delayed acknowledgement. Any `AWS_` variable set it off at first, which took a worker of 256 MB past its budget; it now needs a region, profile or endpoint, and 512 MB of heap. It was not tried on many machines.
 
 Left: a large file's upload and first ticket could begin during the join, and a writer need not read its own tickets back. Each is about 30 ms by the trace.
-Neither was built, as the goal needs 0.22 s. The hour was not timed again, and the store's own time is still unknown at full size.
+Neither was built, as the goal needs 0.22 s. [The store's own time](release-check.md#the-stores-own-time) was measured later.
 
 **A large first write was no probe.** A store refuses it by hanging up, so a backup failed with no fault. An empty object beside it is now the probe.

@@ -28,7 +28,7 @@ public sealed interface Event {
     REFUSED,
     /** Refused, because the id is committed and this input has strings that are not in it. */
     OTHER_INPUT,
-    /** Refused by the dictionary's rule for values. */
+    /** Refused by the dictionary's rule for values, or as a flood. */
     RULED_OUT,
     /** It said so, or it was killed. */
     UNKNOWN

@@ -23,7 +23,9 @@ record SpellingRules(Created created, List<Altered> alters, Findings findings) {
             : Long.MIN_VALUE;
     Set<String> begunBefore = LoadRules.begunBefore(kindSince, runs);
     for (Load run : runs) {
-      if (run.outcome() == Outcome.RULED_OUT && !begunBefore.contains(run.input().loadId())) {
+      if (run.outcome() == Outcome.RULED_OUT
+          && !begunBefore.contains(run.input().loadId())
+          && !Floods.explainRefusalOf(run, runs)) {
         findings.add(Rule.SPELLING, run.message(), run.call());
       }
     }

@@ -602,4 +602,5 @@ It now takes one whenever no voter has a file that it lacks. `SealedVersionsTest
 as a wrong column, as the manual says. The checker took every invalid load for a refused spelling.
 
 Giving the writers `--max-new` would have changed the workload, and hidden a guard that refuses too much. `Floods` excuses only that message, and only if the record shows over 10,000 unknown strings, tenfold growth,
-and fewer known strings than 1% of the rows. It does not count the mostly known loads before, since a record doesn't show what an overlapping load knew.
+under 1% known, and three mostly known loads before. A review found its first form (415a5d32) too lenient: it divided by rows, and did not count those loads.
+The product counts a string once for each part that has it, and the checker once, so a load in parts that is right at a threshold could still raise a false alarm.

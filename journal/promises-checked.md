@@ -77,6 +77,9 @@ Seed 22 was stopped as it began, to move on to ce92da3e, which has the fix of er
 - Nine mixes of string lengths are loaded by a worker that uses vectors, encoded by a cold command, and decoded before and after an erasure. Then three large loads start at once.
 - Four times, an erase or a drop comes right after a large commit, and no node's files keep the bytes.
 
+The check was repeated at 141f4bc2, which has the product's last change. Seeds 41 to 43 ran for 150 s each, with 21 rounds of faults, 36 faults of workers, 2,005 runs of loads and 3,694 reads.
+There was no violation, all 69 plants were caught, and both scripts passed.
+
 ## Finds
 
 No loss, wrong answer or hang. The checker raised two false alarms, and was corrected:

@@ -53,6 +53,7 @@ public final class Checker {
   private static void checkDictionary(
       Created created, List<Restored> restores, List<Operation> all, Findings findings) {
     List<Ledger> ledgers = new ArrayList<>();
+    List<Floods> floods = new ArrayList<>();
     for (int history = 0; history <= restores.size(); history++) {
       List<Operation> operations = in(history, all);
       Ledger ledger = ledgerOf(created, operations, findings);
@@ -69,11 +70,12 @@ public final class Checker {
       operations.forEach(new ReadRules(ledger, findings)::check);
       new TimeRules(ledger, findings).check(operations, earliestCommits);
       ledgers.add(ledger);
+      floods.add(new Floods(ledger.versions(), only(Load.class, operations)));
     }
     List<Load> runs = only(Load.class, all);
     only(Mixed.class, all).forEach(new MarkRules(ledgers, findings)::check);
     only(ReadBack.class, all).forEach(new OutputRules(ledgers, runs, findings)::check);
-    new SpellingRules(created, only(Altered.class, all), findings).check(runs);
+    new SpellingRules(created, only(Altered.class, all), findings).check(runs, floods);
   }
 
   private static List<Operation> in(int history, List<Operation> all) {

@@ -13,7 +13,7 @@ import java.util.Set;
  * without, is for the {@link Ledger} to find.
  */
 record SpellingRules(Created created, List<Altered> alters, Findings findings) {
-  void check(List<Load> runs) {
+  void check(List<Load> runs, List<Floods> floodsByHistory) {
     long kindSince =
         created.uuids()
             ? alters.stream()
@@ -25,7 +25,7 @@ record SpellingRules(Created created, List<Altered> alters, Findings findings) {
     for (Load run : runs) {
       if (run.outcome() == Outcome.RULED_OUT
           && !begunBefore.contains(run.input().loadId())
-          && !Floods.explainRefusalOf(run, runs)) {
+          && !floodsByHistory.get(run.call().history()).explainRefusalOf(run)) {
         findings.add(Rule.SPELLING, run.message(), run.call());
       }
     }

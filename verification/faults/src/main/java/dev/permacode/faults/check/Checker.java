@@ -54,6 +54,7 @@ public final class Checker {
       Created created, List<Restored> restores, List<Operation> all, Findings findings) {
     List<Ledger> ledgers = new ArrayList<>();
     List<Floods> floods = new ArrayList<>();
+    List<Operation> soFar = new ArrayList<>();
     for (int history = 0; history <= restores.size(); history++) {
       List<Operation> operations = in(history, all);
       Ledger ledger = ledgerOf(created, operations, findings);
@@ -70,7 +71,8 @@ public final class Checker {
       operations.forEach(new ReadRules(ledger, findings)::check);
       new TimeRules(ledger, findings).check(operations, earliestCommits);
       ledgers.add(ledger);
-      floods.add(new Floods(ledger.versions(), only(Load.class, operations)));
+      soFar.addAll(operations);
+      floods.add(new Floods(ledger, only(Load.class, soFar), only(Event.Assigned.class, soFar)));
     }
     List<Load> runs = only(Load.class, all);
     only(Mixed.class, all).forEach(new MarkRules(ledgers, findings)::check);

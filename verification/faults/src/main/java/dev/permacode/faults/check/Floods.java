@@ -1,64 +1,116 @@
 package dev.permacode.faults.check;
 
+import dev.permacode.faults.check.Event.Assigned;
+import dev.permacode.faults.check.Event.Call;
 import dev.permacode.faults.check.Event.Load;
 import dev.permacode.faults.check.Event.Outcome;
 import dev.permacode.faults.check.Event.Version;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** In one history, a flood of unknown strings may be refused as a wrong column. */
-record Floods(List<Version> versions, List<Load> runs) {
-  /** Whether the run was refused as a flood, and the record bears that out. */
-  boolean explainRefusalOf(Load refused) {
-    if (!refused.message().contains("it has hardly any known ones")) {
-      return false;
+/**
+ * A flood of unknown strings may be refused as a wrong column. The calls are those of the ledger's
+ * history and of earlier ones.
+ */
+record Floods(Ledger ledger, List<Load> runs, List<Assigned> assigns) {
+  private record Sent(Call call, List<@Nullable String> values, Outcome outcome) {
+    Sent(Load run) {
+      this(run.call(), run.input().values(), run.outcome());
     }
-    List<Load> parts =
-        runsOf(refused.input().loadId())
-            .filter(run -> run.equals(refused) || run.input().part() != refused.input().part())
-            .toList();
-    long start = parts.stream().mapToLong(run -> run.call().startMicros()).min().orElseThrow();
-    Set<String> confirmed =
-        valuesOf(
-            runs.stream()
-                .filter(
-                    run -> run.outcome() == Outcome.COMMITTED && run.call().endMicros() < start));
-    Set<String> values = valuesOf(parts.stream());
-    long known = values.stream().filter(confirmed::contains).count();
-    long unknown = values.size() - known;
-    return unknown > 10_000
-        && 100 * known < values.size()
-        && namesASmallSettledVersion(refused.message(), unknown);
   }
 
-  private boolean namesASmallSettledVersion(String message, long unknown) {
+  /** Whether the run was refused as a flood, and was one at a head that it could have met. */
+  boolean explainRefusalOf(Load refused) {
+    List<Sent> parts = partsOf(refused);
+    Set<String> values = valuesOf(parts);
+    long start = parts.stream().mapToLong(part -> part.call.startMicros()).min().orElseThrow();
+    long base = newestConfirmedBefore(start);
+    if (100 * (values.size() - countUnknown(values, base)) >= values.size()) {
+      return false;
+    }
     long held = 0;
     int mostlyKnownLoads = 0;
-    for (Version version : versions) {
-      held += version.added();
-      int distinct = valuesOf(runsOf(version.loadId())).size();
-      if (distinct > 0) {
-        mostlyKnownLoads = 2 * version.added() < distinct ? mostlyKnownLoads + 1 : 0;
+    for (Version head : ledger.versions()) {
+      List<Sent> senders = sendersOf(head);
+      if (!senders.isEmpty()
+          && senders.stream().allMatch(it -> it.call.startMicros() > refused.call().endMicros())) {
+        break;
       }
-      if (mostlyKnownLoads >= 3
-          && unknown > 9 * held
-          && message.contains(String.format(Locale.ROOT, " to the %,d of ", held))) {
+      held += head.added();
+      int distinct = valuesOf(senders).size();
+      if (distinct > 0 || head.added() > 0) {
+        mostlyKnownLoads = 2 * head.added() < distinct ? mostlyKnownLoads + 1 : 0;
+      }
+      if (head.number() >= base
+          && mostlyKnownLoads >= 3
+          && tellsOfFlood(refused.message(), countUnknown(values, head.number()), held)) {
         return true;
       }
     }
     return false;
   }
 
-  private Stream<Load> runsOf(String loadId) {
-    return runs.stream()
-        .filter(run -> run.input().loadId().equals(loadId) && run.outcome() != Outcome.OTHER_INPUT);
+  private static boolean tellsOfFlood(String message, long added, long held) {
+    return added > 10_000
+        && added > 9 * held
+        && message.contains(
+            String.format(Locale.ROOT, "add %,d strings to the %,d of", added, held))
+        && message.contains("it has hardly any known ones");
   }
 
-  private static Set<String> valuesOf(Stream<Load> some) {
-    return some.flatMap(run -> run.input().values().stream())
+  /** The run itself, and the latest run of each other part. */
+  private List<Sent> partsOf(Load refused) {
+    Map<Integer, Load> parts = new HashMap<>();
+    runsOf(refused.input().loadId())
+        .filter(run -> run.call().startMicros() <= refused.call().endMicros())
+        .sorted(Comparator.comparingLong(run -> run.call().startMicros()))
+        .forEachOrdered(run -> parts.put(run.input().part(), run));
+    parts.put(refused.input().part(), refused);
+    return parts.values().stream().map(Sent::new).toList();
+  }
+
+  private long newestConfirmedBefore(long micros) {
+    return ledger.versions().stream()
+        .filter(
+            version ->
+                sendersOf(version).stream()
+                    .anyMatch(
+                        it -> it.outcome == Outcome.COMMITTED && it.call.endMicros() < micros))
+        .mapToLong(Version::number)
+        .max()
+        .orElse(0);
+  }
+
+  private List<Sent> sendersOf(Version version) {
+    return Stream.concat(
+            runsOf(version.loadId())
+                .filter(run -> run.outcome() == Outcome.UNKNOWN || version.equals(run.version()))
+                .map(Sent::new),
+            assigns.stream()
+                .filter(call -> call.version() == version.number())
+                .map(call -> new Sent(call.call(), call.values(), call.outcome())))
+        .filter(sent -> ledger.holdsAll(sent.values, version.number()))
+        .toList();
+  }
+
+  private Stream<Load> runsOf(String loadId) {
+    return runs.stream().filter(run -> run.input().loadId().equals(loadId));
+  }
+
+  private long countUnknown(Set<String> values, long version) {
+    return values.stream().filter(value -> ledger.code(value, version) == null).count();
+  }
+
+  private static Set<String> valuesOf(List<Sent> calls) {
+    return calls.stream()
+        .flatMap(sent -> sent.values.stream())
         .<String>flatMap(Stream::ofNullable)
         .collect(Collectors.toSet());
   }

@@ -14,7 +14,7 @@ public final class FormatLevel {
 
   /** The highest that this release knows. */
   public static int newest() {
-    return 4;
+    return 5;
   }
 
   /** Refuses something that a later release made, under the name given. */

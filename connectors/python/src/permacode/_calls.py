@@ -1,5 +1,6 @@
 """The Flight call, and its retries."""
 
+import os
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -14,6 +15,42 @@ from ._streams import FAILURES, Attempt, NotJoined
 _BATCH_BYTES = 1 << 20
 _LEAST_BYTES_TO_SPREAD = 8 << 20
 _LONGEST_PAUSE_SECONDS = 2.0
+_SILENCE_MILLIS = 20_000
+
+
+@cache
+def _process_that_started_grpc() -> int:
+    return os.getpid()
+
+
+def _is_forked() -> bool:
+    """A forked child has its parent's sockets, and none of gRPC's threads."""
+    return _process_that_started_grpc() != os.getpid()
+
+
+def _refuse_if_forked() -> None:
+    if _is_forked():
+        raise Refused(
+            "This process was forked from one that had connected, and gRPC does not survive that."
+            ' Use threads or multiprocessing.get_context("spawn"), or connect only after the fork.'
+        )
+
+
+def new_client(url: str, pem: bytes | None) -> flight.FlightClient:
+    """It connects at its first call."""
+    _refuse_if_forked()
+    options = [
+        # Otherwise gRPC would put all of a process's calls on one connection.
+        ("grpc.use_local_subchannel_pool", 1),
+        # A load may rightly take hours, so only an unanswered ping ends a wait.
+        ("grpc.keepalive_time_ms", _SILENCE_MILLIS),
+        ("grpc.keepalive_timeout_ms", _SILENCE_MILLIS),
+        ("grpc.http2.ping_timeout_ms", _SILENCE_MILLIS),
+        ("grpc.http2.max_pings_without_data", 0),
+    ]
+    return flight.connect(
+        url, generic_options=options, tls_root_certs=pem, cert_chain=pem, private_key=pem
+    )
 
 
 @dataclass(frozen=True)
@@ -21,8 +58,14 @@ class Caller:
     clients: Sequence[flight.FlightClient]
     retry_seconds: float
 
+    def close(self) -> None:
+        if not _is_forked():
+            for client in self.clients:
+                client.close()
+
     def call(self, request: Mapping[str, object], column: pa.Table) -> pa.Table:
         """A load is retried under its id, so it commits at most once."""
+        _refuse_if_forked()
         batches = [small for batch in column.to_batches() for small in _halved(batch)]
         clients = self.clients[:1]
         if _is_worth_spreading(batches):

@@ -8,9 +8,8 @@ from pathlib import Path
 from typing import Generic, Literal, Self, TypeVar
 
 import pyarrow as pa
-from pyarrow import flight
 
-from ._calls import Caller
+from ._calls import Caller, new_client
 from ._errors import Refused
 from ._frames import MARK, frame_of, mark_key
 
@@ -129,15 +128,27 @@ def _column_of(table: object, column: str, new_name: str) -> pa.Table:
         raise Refused(f"The table has a column {new_name!r} already. Rename or drop it.")
     try:
         arrow = frame.to_arrow([column])
-    except (pa.ArrowException, OverflowError) as failure:
+        field = arrow.field(0).with_type(_plain(arrow.field(0).type))
+        chunks = [_spelled_out(chunk, field.type) for chunk in arrow.column(0).chunks]
+    except (pa.ArrowException, OverflowError, TypeError, UnicodeError) as failure:
         raise Refused(f"The column {column!r} has no one type of Arrow's: {failure}") from None
-    return arrow.cast(arrow.schema.set(0, arrow.field(0).with_type(_plain(arrow.field(0).type))))
+    return arrow.set_column(0, field, pa.chunked_array(chunks, field.type))
+
+
+def _spelled_out(cells: pa.Array, plain: pa.DataType) -> pa.Array:
+    if pa.types.is_dictionary(cells.type):
+        return _spelled_out(cells.dictionary, plain).take(cells.indices)
+    return cells.cast(plain)
 
 
 def _plain(kind: pa.DataType) -> pa.DataType:
     """A type whose slices hold only their own values, so that batches can be kept small."""
     if pa.types.is_dictionary(kind):
-        return _plain(kind.value_type)
+        # Spelled out, few categories can take more than the 2 GiB of the narrow types.
+        values = _plain(kind.value_type)
+        if pa.types.is_string(values):
+            return pa.large_string()
+        return pa.large_binary() if pa.types.is_binary(values) else values
     if pa.types.is_string_view(kind):
         return pa.large_string()
     return pa.large_binary() if pa.types.is_binary_view(kind) else kind
@@ -164,8 +175,7 @@ class Gateway:
         return Dictionary(self._caller, name)
 
     def close(self) -> None:
-        for client in self._caller.clients:
-            client.close()
+        self._caller.close()
 
     def __enter__(self) -> Self:
         return self
@@ -190,9 +200,4 @@ def connect(
     if not 1 <= streams <= _MOST_STREAMS:
         raise ValueError(f"streams must be from 1 to {_MOST_STREAMS}.")
     pem = None if credential is None else Path(credential).read_bytes()
-    tls = {"tls_root_certs": pem, "cert_chain": pem, "private_key": pem}
-    # Otherwise gRPC would put all of a process's calls on one connection.
-    own_connection = [("grpc.use_local_subchannel_pool", 1)]
-    # Each connects at its first call.
-    clients = [flight.connect(url, generic_options=own_connection, **tls) for _ in range(streams)]
-    return Gateway(Caller(clients, retry_seconds))
+    return Gateway(Caller([new_client(url, pem) for _ in range(streams)], retry_seconds))

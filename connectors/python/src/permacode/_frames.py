@@ -6,6 +6,8 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 import pyarrow as pa
 
+from ._errors import Refused
+
 if TYPE_CHECKING:
     import pandas as pd
     import polars as pl
@@ -61,7 +63,10 @@ class _Pandas:
         return list(self.table.columns)
 
     def to_arrow(self, columns: Sequence[str]) -> pa.Table:
-        arrow = pa.Table.from_pandas(self.table[list(columns)], preserve_index=False)
+        chosen = self.table[list(columns)]
+        for name, cells in chosen.items():
+            _refuse_zeros_in_fixed_bytes(name, cells)
+        arrow = pa.Table.from_pandas(chosen, preserve_index=False)
         attrs = self.table.attrs
         marks = {key: attrs[key] for key in map(mark_key, columns) if key in attrs}
         return arrow.replace_schema_metadata(arrow.schema.metadata | marks)
@@ -77,6 +82,19 @@ class _Pandas:
                 mark_key(field.name): field.metadata[MARK.encode()].decode()
             }
         return wider
+
+
+def _refuse_zeros_in_fixed_bytes(name: object, cells: "pd.Series[Any]") -> None:
+    """pyarrow would cut each at its first zero, and a final zero may be padding or part of it."""
+    import numpy as np
+
+    is_fixed = isinstance(cells.dtype, np.dtypes.BytesDType)
+    if is_fixed and b"\0" in cells.to_numpy().tobytes():
+        raise Refused(
+            f"The column {name!r} has NumPy's fixed bytes, with zeros that would be lost."
+            " If final zeros are padding, use astype(object). If every byte counts, use"
+            f" to_numpy().view('V{cells.to_numpy().itemsize}').tolist()."
+        )
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """The package permacode, against real gateways, and relays that lose answers and connections."""
 
+import multiprocessing
 import os
 import socket
 import socketserver
@@ -9,8 +10,10 @@ from itertools import cycle
 from math import inf
 from threading import Thread
 from typing import Any
+from unittest.mock import patch
 
 import flight_caller
+import numpy as np
 import pandas as pd
 import permacode
 import polars as pl
@@ -56,6 +59,7 @@ class Package(unittest.TestCase):
             pd.DataFrame({"u": pd.Categorical(USERS)}),
             pl.DataFrame({"u": USERS}),
             pl.DataFrame({"u": USERS}, {"u": pl.Categorical}),
+            pa.table(pl.DataFrame({"u": USERS}, {"u": pl.Categorical})),
         ]
         for table in tables:
             coded = self.users.encode(table, "u")
@@ -102,6 +106,50 @@ class Package(unittest.TestCase):
             self.users.encode(pa.table({"u": USERS}), "u")
         self.assertEqual(self.users.encode(pa.table({"u": USERS}), "u", missing="null").version, 0)
 
+    def test_fixed_bytes_of_numpy_are_never_cut_at_a_zero(self) -> None:
+        table = pd.DataFrame({"u": ["ann", "bob"]})
+        for ids in [b"a\0b", b"a\0c"], [b"abc", b"ab\0"]:
+            table["raw"] = np.array(ids, "S3")
+            with self.assertRaisesRegex(permacode.Refused, "zero"):
+                self.users.load(table, "raw")
+            coded = self.users.encode(table, "u", missing="null")
+            self.assertEqual(coded.version, 0)
+            with self.assertRaisesRegex(permacode.Refused, "zero"):
+                coded.to_arrow()
+        table["raw"] = np.array([b"abc", b"abd"], "S3")
+        self.assertEqual(self.users.load(table, "raw").new, 2)
+
+    def test_what_cannot_be_sent_is_refused(self) -> None:
+        for cells in pd.Series(["\ud83d"], dtype=object), pd.Series([1, 0], dtype="Sparse[int]"):
+            with self.assertRaises(permacode.Refused):
+                self.users.load(pd.DataFrame({"u": cells}), "u")
+
+    def test_a_forked_process_is_refused_and_leaves_the_connection_alone(self) -> None:
+        table = pa.table({"u": USERS})
+        self.users.load(table, "u")
+
+        def child() -> None:
+            with self.assertRaisesRegex(permacode.Refused, "spawn"):
+                self.users.load(table, "u")
+            with self.assertRaisesRegex(permacode.Refused, "spawn"):
+                permacode.connect(os.environ["FLIGHT"])
+            self.gateway.close()
+
+        process = multiprocessing.get_context("fork").Process(target=child, daemon=True)
+        process.start()
+        process.join(60)
+        self.assertEqual(process.exitcode, 0)
+        self.assertEqual(self.users.encode(table, "u").version, 1)
+
+    def test_a_call_on_a_silent_connection_is_made_again(self) -> None:
+        table = pa.table({"u": USERS})
+        balancer = self.enterContext(Balancer([os.environ["FLIGHT"]]))
+        with patch("permacode._calls._SILENCE_MILLIS", 2_000):
+            users = self.enterContext(permacode.connect(balancer.url)).dictionary(self.users.name)
+        loaded = users.load(table, "u")
+        balancer.silenced = set(balancer.sources)
+        self.assertEqual(users.encode(table, "u").table, loaded.table)
+
     def test_a_load_whose_answer_is_lost_commits_once(self) -> None:
         table = pa.table({"u": USERS})
         with ForgetfulRelay(losses=3) as relay:
@@ -128,6 +176,8 @@ class Balancer(socketserver.ThreadingTCPServer):
         self.targets = enumerate(cycle(int(url.rpartition(":")[2]) for url in urls))
         self.cuts = (cut_up, cut_down)
         self.has_cut = False
+        self.sources: set[socket.socket] = set()
+        self.silenced: set[socket.socket] = set()
         Thread(target=self.serve_forever, daemon=True).start()
 
     def finish_request(self, caller: Any, address: Any) -> None:
@@ -138,9 +188,11 @@ class Balancer(socketserver.ThreadingTCPServer):
             self.copy(caller, gateway, up)
 
     def copy(self, source: socket.socket, target: socket.socket, most: float) -> None:
+        self.sources.add(source)
         with suppress(OSError):
             while most > 0 and (data := source.recv(1 << 16)):
-                target.sendall(data)
+                if source not in self.silenced:
+                    target.sendall(data)
                 most -= len(data)
             self.has_cut |= most <= 0
             target.shutdown(socket.SHUT_RDWR)
@@ -194,6 +246,42 @@ class LargeCalls(unittest.TestCase):
             loaded = self.through(balancer.url).load(self.table, "u")
         again = self.users.encode(self.table, "u")
         self.assertEqual((balancer.has_cut, again.version, again.table), (True, 1, loaded.table))
+
+    def two_streams(self, **command: object) -> list[tuple[Any, Any]]:
+        client = flight_caller.connect()
+        first = flight_caller.begin(client, dictionary=self.name, streams=2, **command)
+        ticket = (b"permacode-ticket", bytes(first[1].read_chunk().app_metadata))
+        second = client.do_exchange(
+            flight.FlightDescriptor.for_command(""), flight.FlightCallOptions(headers=[ticket])
+        )
+        second[1].read_chunk()
+        return [first, second]
+
+    def test_each_stream_has_categories_of_its_own(self) -> None:
+        # Categories that a stream has sent already are not sent again.
+        for batches in ["ab", "cd"], ["ef", "gh", "ef", "ij", "kl"], ["mn"]:
+            streams = self.two_streams(op="load")
+            columns = [pa.array(list(batch)).dictionary_encode() for batch in batches]
+            for number, (writer, _) in enumerate(streams):
+                writer.begin(pa.schema({"u": columns[0].type}))
+                for column in columns[number::2]:
+                    writer.write_batch(pa.record_batch({"u": column}))
+                writer.write_metadata(b"commit")
+                writer.done_writing()
+            codes = pa.concat_tables(reader.read_all() for _, reader in streams)
+            back = self.users.decode(codes, codes.field(0).name)
+            self.assertEqual("".join(back.column(1).to_pylist()), "".join(batches))
+
+    def test_no_stream_vouches_for_the_codes_of_another(self) -> None:
+        early, late = (self.users.load(pa.table({"u": [u]}), "u").table.drop("u") for u in "ab")
+        streams = self.two_streams(op="decode")
+        for (writer, _), schema in zip(streams, (early.schema, late.schema), strict=True):
+            with suppress(pa.ArrowException, OSError):
+                writer.begin(schema)
+                writer.write_table(late.cast(schema))
+                writer.done_writing()
+        with self.assertRaisesRegex(pa.ArrowInvalid, "different marks"):
+            streams[0][1].read_all()
 
     def test_a_load_needs_every_stream_whole(self) -> None:
         client = flight_caller.connect()

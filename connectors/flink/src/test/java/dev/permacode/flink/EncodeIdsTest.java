@@ -1,5 +1,7 @@
 package dev.permacode.flink;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
@@ -16,9 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.runtime.jobmaster.JobResult;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -33,25 +37,13 @@ final class EncodeIdsTest {
 
   @TempDir Path in;
   @TempDir Path out;
+  private final Configuration settings = new Configuration();
 
   @Test
   void everyRowGetsItsCodeOnceThoughATaskManagerDies(TestCluster cluster) throws Exception {
-    Configuration settings = new Configuration();
-    Stream.of(
-            "rest.bind-address",
-            "rest.address",
-            "jobmanager.bind-host",
-            "taskmanager.bind-host",
-            "taskmanager.host")
-        .forEach(key -> settings.setString(key, "127.0.0.1"));
+
     try (Permacode client = Permacode.connect(cluster.address());
-        MiniCluster flink =
-            new MiniCluster(
-                new MiniClusterConfiguration.Builder()
-                    .setConfiguration(settings)
-                    .withRandomPorts()
-                    .setNumSlotsPerTaskManager(2)
-                    .build())) {
+        MiniCluster flink = newFlink()) {
       Dictionary dictionary = client.create("streamed");
       StreamExecutionEnvironment job = new StreamExecutionEnvironment(settings).setParallelism(2);
       EncodeIds.define(job, cluster.address(), "streamed", forFlink(in), forFlink(out));
@@ -81,6 +73,75 @@ final class EncodeIdsTest {
     }
   }
 
+  @Test
+  void bytesThatAreNotUtf8FailTheJob(TestCluster cluster) throws Exception {
+    try (Permacode client = Permacode.connect(cluster.address());
+        MiniCluster flink = newFlink()) {
+      Dictionary dictionary = client.create("latin");
+      CompletableFuture<JobResult> end = start(flink, cluster, "latin");
+      addFile("1", "\uFEFFann\r\n".getBytes(UTF_8));
+      Cli.waitUntil(() -> output().size() == 1);
+      assertThat(output()).containsExactly("1,ann");
+
+      addFile("2", "café\ncafè\n".getBytes(ISO_8859_1));
+
+      assertThat(failureOf(end)).contains("UTF-8");
+      assertThat(dictionary.latest().size()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aRestartedTaskDoesNotFollowTheName(TestCluster cluster) throws Exception {
+    try (Permacode client = Permacode.connect(cluster.address());
+        MiniCluster flink = newFlink()) {
+      client.create("swapped");
+      CompletableFuture<JobResult> end = start(flink, cluster, "swapped");
+      addFile("1", "ann\n".getBytes(UTF_8));
+      Cli.waitUntil(() -> output().size() == 1);
+
+      client.rename("swapped", "retired");
+      Dictionary successor = client.create("swapped");
+      addFile("2", "bob\n".getBytes(UTF_8));
+
+      assertThat(failureOf(end)).contains("different dictionaries");
+      assertThat(successor.latest().size()).isZero();
+    }
+  }
+
+  private MiniCluster newFlink() {
+    Stream.of(
+            "rest.bind-address",
+            "rest.address",
+            "jobmanager.bind-host",
+            "taskmanager.bind-host",
+            "taskmanager.host")
+        .forEach(key -> settings.setString(key, "127.0.0.1"));
+    return new MiniCluster(
+        new MiniClusterConfiguration.Builder()
+            .setConfiguration(settings)
+            .withRandomPorts()
+            .setNumSlotsPerTaskManager(2)
+            .build());
+  }
+
+  /** Starts a job that is restarted once, and gives its end. */
+  private CompletableFuture<JobResult> start(MiniCluster flink, TestCluster cluster, String name)
+      throws Exception {
+    settings.setString("restart-strategy.type", "fixed-delay");
+    StreamExecutionEnvironment job = new StreamExecutionEnvironment(settings).setParallelism(1);
+    EncodeIds.define(job, cluster.address(), name, forFlink(in), forFlink(out));
+    flink.start();
+    return flink.requestJobResult(
+        flink.submitJob(job.getStreamGraph().getJobGraph()).join().getJobID());
+  }
+
+  /** The job must fail with no second row. */
+  private String failureOf(CompletableFuture<JobResult> end) throws Exception {
+    Cli.waitUntil(() -> end.isDone() || output().size() > 1);
+    assertThat(output()).hasSize(1);
+    return end.join().getSerializedThrowable().orElseThrow().getFullStringifiedStackTrace();
+  }
+
   private static org.apache.flink.core.fs.Path forFlink(Path folder) {
     return new org.apache.flink.core.fs.Path(folder.toUri());
   }
@@ -89,12 +150,14 @@ final class EncodeIdsTest {
     return IntStream.range(from, to).mapToObj(row -> "user-" + row % IDS).toList();
   }
 
-  /** Flink passes over a hidden file, so it sees this one only when it is whole. */
   private void addFile(int number) throws IOException {
-    Path draft =
-        Files.write(
-            in.resolve(".draft"), ids(number * ROWS_PER_FILE, (number + 1) * ROWS_PER_FILE));
-    Files.move(draft, in.resolve(number + ".txt"));
+    List<String> ids = ids(number * ROWS_PER_FILE, (number + 1) * ROWS_PER_FILE);
+    addFile(number + ".txt", String.join("\n", ids).getBytes(UTF_8));
+  }
+
+  /** Flink passes over a hidden file, so it sees this one only when it is whole. */
+  private void addFile(String name, byte[] bytes) throws IOException {
+    Files.move(Files.write(in.resolve(".draft"), bytes), in.resolve(name));
   }
 
   private List<String> output() throws IOException {

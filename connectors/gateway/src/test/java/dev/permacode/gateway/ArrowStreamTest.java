@@ -56,7 +56,7 @@ final class ArrowStreamTest {
   private static List<String> read(List<IpcMessage> stream) {
     var left = new ArrayDeque<IpcMessage>();
     stream.forEach(sent -> left.add(new IpcMessage(sent.header().duplicate(), sent.body())));
-    ColumnReader reader = new ColumnReader(left::poll, 1 << 20, _ -> {});
+    ColumnReader reader = new ColumnReader(List.of(left::poll), 1 << 20, _ -> {});
     List<String> values = new ArrayList<>();
     Strings run = new Strings();
     // Damage may make it a column of nulls, which can be of any length.

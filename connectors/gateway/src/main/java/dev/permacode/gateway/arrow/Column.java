@@ -54,6 +54,10 @@ final class Column {
     return rows;
   }
 
+  boolean canHoldCodes() {
+    return type.canHoldCodes();
+  }
+
   boolean isNull(int row) {
     return type.form() == Form.NULLS
         || (hasNulls && (buffers[0].get(row >>> 3) >> (row & 7) & 1) == 0);

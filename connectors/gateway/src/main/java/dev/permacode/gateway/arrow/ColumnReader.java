@@ -1,11 +1,9 @@
 package dev.permacode.gateway.arrow;
 
 import dev.permacode.client.Mark;
-import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.gateway.arrow.ColumnType.Form;
 import dev.permacode.gateway.service.Rules;
 import java.util.Arrays;
 import java.util.List;
@@ -15,14 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.arrow.flatbuf.DictionaryBatch;
-import org.apache.arrow.flatbuf.Endianness;
-import org.apache.arrow.flatbuf.Field;
-import org.apache.arrow.flatbuf.Int;
-import org.apache.arrow.flatbuf.Message;
-import org.apache.arrow.flatbuf.MessageHeader;
-import org.apache.arrow.flatbuf.RecordBatch;
-import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an Arrow stream of one column, in runs of a steady size whatever its batches' sizes. */
@@ -30,15 +20,11 @@ public final class ColumnReader {
   static final int RUN_ROWS = 1 << 15;
   private static final int RUN_BYTES = 2 << 20;
 
-  private final Supplier<@Nullable IpcMessage> messages;
-  private final long maxDictionaryBytes;
-  private final Consumer<Mark> marks;
-  private @Nullable ColumnType type;
-  private @Nullable ColumnType entryType;
-  private final Strings entries = new Strings();
+  private final Batches batches;
+  private @Nullable Strings entries;
   private @Nullable Column column;
   private Optional<Mark> addedMark = Optional.empty();
-  private Optional<Mark> latestMark = Optional.empty();
+
   private int row;
   private long rowsBefore;
   private boolean sawValue;
@@ -46,14 +32,13 @@ public final class ColumnReader {
   /**
    * Reads nothing yet.
    *
-   * @param messages gives null at the stream's end, and whenever it is asked again
+   * @param streams have the batches in rotation. Each gives null at its end, and whenever it is
+   *     asked again
    * @param marks is shown each of the column's marks before any of its rows are read
    */
   public ColumnReader(
-      Supplier<@Nullable IpcMessage> messages, long maxDictionaryBytes, Consumer<Mark> marks) {
-    this.marks = marks;
-    this.messages = messages;
-    this.maxDictionaryBytes = maxDictionaryBytes;
+      List<Supplier<@Nullable IpcMessage>> streams, long maxDictionaryBytes, Consumer<Mark> marks) {
+    this.batches = new Batches(streams, maxDictionaryBytes, marks);
   }
 
   /** Before any row is read: a mark that came apart from the column, and vouches like its own. */
@@ -93,10 +78,10 @@ public final class ColumnReader {
           at += added;
           continue;
         }
-        if (entryType == null || from.isNull(at)) {
+        if (entries == null || from.isNull(at)) {
           from.addValue(at, run);
         } else {
-          addEntry((int) Objects.checkIndex(from.integer(at), entries.count()), run);
+          addEntry(entries, (int) Objects.checkIndex(from.integer(at), entries.count()), run);
         }
         at++;
       }
@@ -106,7 +91,7 @@ public final class ColumnReader {
     row = at;
   }
 
-  private void addEntry(int index, Strings run) {
+  private static void addEntry(Strings entries, int index, Strings run) {
     if (entries.isNull(index)) {
       run.addNull();
     } else {
@@ -122,19 +107,20 @@ public final class ColumnReader {
               long[] run = new long[RUN_ROWS];
               int count = 0;
               for (Column next; count < RUN_ROWS && (next = unreadColumn()) != null; ) {
-                if (entryType != null || !Objects.requireNonNull(type).canHoldCodes()) {
+                if (entries != null || !next.canHoldCodes()) {
                   throw PermacodeException.invalid("Send the codes as a plain column of integers.");
                 }
                 count += copyCodes(next, run, count);
               }
               return new Codes(count == RUN_ROWS ? run : Arrays.copyOf(run, count));
             });
-    latestMark.ifPresent(
-        mark ->
-            mark.checkVouchesFor(
-                codes,
-                "the column",
-                "If you know that they are from this one, send them with no mark, in the metadata or in the command."));
+    Mark.latest(Stream.concat(batches.marks().stream(), addedMark.stream()).toList())
+        .ifPresent(
+            mark ->
+                mark.checkVouchesFor(
+                    codes,
+                    "the column",
+                    "If you know that they are from this one, send them with no mark, in the metadata or in the command."));
     return codes.count() == 0 ? null : codes;
   }
 
@@ -171,69 +157,13 @@ public final class ColumnReader {
       rowsBefore += row;
       row = 0;
       column = null;
-      IpcMessage next = messages.get();
+      Batches.Batch next = batches.next();
       if (next == null) {
         return null;
       }
-      Message header = Message.getRootAsMessage(next.header());
-      switch (header.headerType()) {
-        case MessageHeader.Schema -> readSchema((Schema) header.header(new Schema()));
-        case MessageHeader.DictionaryBatch ->
-            readEntries((DictionaryBatch) header.header(new DictionaryBatch()), next);
-        case MessageHeader.RecordBatch ->
-            column =
-                new Column(
-                    Objects.requireNonNull(type),
-                    (RecordBatch) header.header(new RecordBatch()),
-                    next.body());
-        default -> throw new IllegalArgumentException("No such message is part of a table.");
-      }
+      column = next.column();
+      entries = next.entries();
     }
     return column;
-  }
-
-  private void readSchema(Schema schema) {
-    if (schema.fieldsLength() != 1) {
-      throw PermacodeException.invalid(
-          "The table has " + schema.fieldsLength() + " columns. Send only the one to look up.");
-    }
-    if (schema.endianness() != Endianness.Little) {
-      throw PermacodeException.invalid("The table is big-endian. Send it little-endian.");
-    }
-    Field field = schema.fields(0);
-    List<Mark> all =
-        MarkKeys.findAll(
-                field.name(),
-                key -> ColumnType.metadata(schema.customMetadataVector(), key).stream(),
-                key -> ColumnType.metadata(field, key).stream())
-            .stream()
-            .map(Mark::parse)
-            .toList();
-    all.forEach(marks);
-    latestMark = Mark.latest(Stream.concat(all.stream(), addedMark.stream()).toList());
-    entries.clear();
-    if (field.dictionary() == null) {
-      type = ColumnType.of(field);
-      entryType = null;
-    } else {
-      Int indexType = field.dictionary().indexType();
-      type = indexType == null ? new ColumnType(Form.SIGNED, 4) : ColumnType.of(indexType);
-      entryType = ColumnType.of(field);
-    }
-  }
-
-  private void readEntries(DictionaryBatch batch, IpcMessage message) {
-    if (!batch.isDelta()) {
-      entries.clear();
-    }
-    Column added = new Column(Objects.requireNonNull(entryType), batch.data(), message.body());
-    for (int i = 0; i < added.rows(); i++) {
-      added.addValue(i, entries);
-      if (entries.totalBytes() + (long) Integer.BYTES * entries.count() > maxDictionaryBytes) {
-        throw PermacodeException.invalid(
-            "The column's categories take over %d MiB. Send it as plain strings."
-                .formatted(maxDictionaryBytes >> 20));
-      }
-    }
   }
 }

@@ -169,6 +169,6 @@ public final class BulkCalls {
   }
 
   private ColumnReader column(Streams streams, Consumer<Mark> marks) {
-    return new ColumnReader(streams::receive, budget.messageBytes(), marks);
+    return new ColumnReader(streams.receivers(), budget.messageBytes(), marks);
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,6 @@ final class Streams {
   private final Exchange first;
   private final List<Exchange> all = new ArrayList<>();
   private List<Tickets.Ticket> tickets = List.of();
-  private int nextToRead;
   private int nextToWrite;
 
   Streams(Exchange first, Tickets office) {
@@ -51,15 +51,9 @@ final class Streams {
     all.forEach(stream -> stream.becomeOneOf(count));
   }
 
-  /** The next message of the client's table, or null at its end. */
-  @Nullable IpcMessage receive() {
-    IpcMessage next = all.get(nextToRead).receive();
-    nextToRead = (nextToRead + 1) % all.size();
-    if (next == null && all.stream().anyMatch(stream -> stream.receive() != null)) {
-      throw PermacodeException.invalid(
-          "One of the call's streams ended early. Deal the batches to them in rotation.");
-    }
-    return next;
+  /** Each gives its stream's next message, or null at its end. */
+  List<Supplier<@Nullable IpcMessage>> receivers() {
+    return all.stream().<Supplier<@Nullable IpcMessage>>map(stream -> stream::receive).toList();
   }
 
   void checkCommitAsked() {

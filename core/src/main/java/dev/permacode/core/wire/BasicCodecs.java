@@ -147,6 +147,7 @@ final class BasicCodecs {
   private static final class OfInts extends ValueCodec.Delimited {
     @Override
     int size(Object value, FieldList list) {
+      requireReadable(((int[]) value).length, MAX_ELEMENTS);
       int size = 0;
       for (int element : (int[]) value) {
         size += CodedOutputStream.computeUInt32SizeNoTag(element);

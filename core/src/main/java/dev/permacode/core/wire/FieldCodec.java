@@ -20,6 +20,7 @@ final class FieldCodec {
   final ValueCodec codec;
   private final Field field;
   private final int since;
+  private final int mostElements;
   private final boolean isList;
   private final boolean isOptional;
 
@@ -28,6 +29,7 @@ final class FieldCodec {
     this.field = field;
     this.tag = declared.value();
     this.since = declared.since();
+    this.mostElements = declared.anyLength() ? Integer.MAX_VALUE : ValueCodec.MAX_ELEMENTS;
     this.isList = field.getType() == List.class;
     this.isOptional = field.getType() == Optional.class;
     this.codec =
@@ -65,9 +67,11 @@ final class FieldCodec {
       Object value = single(valueIn(record));
       return value == null ? 0 : list.add(tag, codec, value);
     }
+    List<?> elements = (List<?>) valueIn(record);
+    ValueCodec.requireReadable(elements.size(), mostElements);
     int size = 0;
-    for (Object element : (List<?>) valueIn(record)) {
-      size += list.add(tag, codec, element);
+    for (Object element : elements) {
+      size = Math.addExact(size, list.add(tag, codec, element));
     }
     return size;
   }
@@ -91,7 +95,7 @@ final class FieldCodec {
     if (!isList && earlier == null) {
       return value;
     }
-    if (!isList || (earlier instanceof List<?> full && full.size() == ValueCodec.MAX_ELEMENTS)) {
+    if (!isList || (earlier instanceof List<?> full && full.size() == mostElements)) {
       throw ByteReader.malformed();
     }
     List<Object> values = earlier == null ? new ArrayList<>() : (List<Object>) earlier;

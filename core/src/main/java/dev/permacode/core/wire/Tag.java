@@ -27,4 +27,10 @@ public @interface Tag {
 
   /** The {@link FormatLevel} from which on this may be stored, or sent to a node. */
   int since() default FormatLevel.OLDEST;
+
+  /**
+   * Lifts the limit on a list's length, which guards against hostile messages. It is for lists that
+   * grow with age, in records that are only ever stored.
+   */
+  boolean anyLength() default false;
 }

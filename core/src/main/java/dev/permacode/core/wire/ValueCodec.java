@@ -48,6 +48,15 @@ abstract class ValueCodec {
 
   void validate() {}
 
+  /** Refuses to write a list that could not be read back. */
+  static void requireReadable(int elements, int most) {
+    if (elements > most) {
+      throw PermacodeException.invalid(
+          "A message or record may have %d items in a list, and this one has %d."
+              .formatted(most, elements));
+    }
+  }
+
   static ValueCodec forType(Type type) {
     Class<?> raw =
         (Class<?>) (type instanceof ParameterizedType generic ? generic.getRawType() : type);

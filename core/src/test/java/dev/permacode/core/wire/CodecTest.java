@@ -1,5 +1,6 @@
 package dev.permacode.core.wire;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -204,5 +205,28 @@ class CodecTest {
     assertThatThrownBy(() -> Codec.validate(Untagged.class))
         .hasMessageContaining("size needs a @Tag");
     assertThatThrownBy(() -> Codec.validate(Twice.class)).hasMessageContaining("tag 1 twice");
+  }
+
+  @Test
+  void nothingIsWrittenThatCouldNotBeReadBack() {
+    record Lists(
+        @Tag(1) List<Integer> limited,
+        @Tag(2) int[] packed,
+        @Tag(value = 3, anyLength = true) List<Integer> stored) {}
+    int most = ValueCodec.MAX_ELEMENTS;
+    List<Integer> tooMany = Collections.nCopies(most + 1, 1);
+
+    Lists longest = new Lists(tooMany.subList(0, most), new int[most], tooMany);
+    Lists read = Codec.decode(Lists.class, Codec.encode(Lists.class, longest));
+    assertThat(List.of(read.limited().size(), read.packed().length, read.stored().size()))
+        .containsExactly(most, most, most + 1);
+
+    for (Lists refused :
+        List.of(
+            new Lists(tooMany, new int[0], List.of()),
+            new Lists(List.of(), new int[most + 1], List.of()))) {
+      assertThatThrownBy(() -> Codec.encode(Lists.class, refused))
+          .hasFieldOrPropertyWithValue("kind", Kind.INVALID);
+    }
   }
 }

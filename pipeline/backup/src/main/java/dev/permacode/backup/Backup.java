@@ -46,7 +46,7 @@ public final class Backup {
           Kind.NOT_FOUND,
           "The backup has no version %d; its newest is %d.".formatted(version, newest));
     }
-    List<VersionRecord> all = runs.stream().flatMap(run -> run.versions().stream()).toList();
+    List<VersionRecord> all = runs.stream().flatMap(folder::versionsOf).toList();
     if (!headAfter(all).equals(runs.getLast().head().toHead())) {
       throw folder.damaged("some of its versions have gone");
     }

@@ -1,5 +1,12 @@
 package dev.permacode.backup;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.VersionRecord;
+import java.util.stream.Stream;
+import java.util.function.LongSupplier;
+import java.util.ArrayList;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
@@ -28,16 +35,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings, as many as it
+ * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings and N-RANDOM.versions, as many as it
  * needs, and then N.manifest.
  */
 final class BackupFolder {
   private static final String LABEL = "permacode-backup";
   private static final String MANIFEST = ".manifest";
   private static final String PART = ".strings";
+  private static final String VERSIONS = ".versions";
+  private static final int PAGE_BYTES = 8 << 20;
   private static final int MOST_BLOCK_BYTES = 16 << 20;
   private static final Pattern OWN_FILE =
-      Pattern.compile("([0-9]{8})(\\.manifest|-[0-9a-f]{16}\\.strings)");
+      Pattern.compile("([0-9]{8})(\\.manifest|-[0-9a-f]{16}\\.(strings|versions))");
 
   /** They hold every value, and the seed. */
   private static final Audience READERS = Audience.OWNER;
@@ -79,6 +88,11 @@ final class BackupFolder {
     return own.matches() ? Integer.parseInt(own.group(1)) : 0;
   }
 
+  /** Whether a manifest may name it. */
+  private static boolean isPart(String name) {
+    return name.endsWith(PART) || name.endsWith(VERSIONS);
+  }
+
   /** The sum of the parts' random numbers. */
   static long digestOf(Collection<String> parts) {
     return parts.stream()
@@ -92,7 +106,7 @@ final class BackupFolder {
     Set<String> parts =
         names.stream()
             .filter(
-                name -> name.endsWith(PART) && runOf(name) >= last.firstRun() && runOf(name) <= run)
+                name -> isPart(name) && runOf(name) >= last.firstRun() && runOf(name) <= run)
             .collect(Collectors.toCollection(TreeSet::new));
     boolean isWhole =
         IntStream.rangeClosed(last.firstRun(), run)
@@ -101,7 +115,7 @@ final class BackupFolder {
       return;
     }
     for (int each = last.firstRun(); isWhole && each <= run; each++) {
-      isWhole = manifest(each).parts().stream().allMatch(part -> parts.remove(part.name()));
+      isWhole = manifest(each).files().stream().allMatch(parts::remove);
     }
     if (!isWhole) {
       throw damaged("some of its files have gone. Use another folder");
@@ -114,37 +128,58 @@ final class BackupFolder {
   }
 
   BackupManifest manifest(int run) {
-    Location file = folder.resolve(nameOf(run, MANIFEST));
-    byte[] frame =
-        access(
-            () -> {
-              try (InputStream in = Channels.newInputStream(file.open())) {
-                return in.readAllBytes();
-              }
-            });
-    return Frame.decode(BackupManifest.class, frame, file.toString());
+    return read(BackupManifest.class, nameOf(run, MANIFEST));
+  }
+
+  Stream<VersionRecord> versionsOf(BackupManifest run) {
+    return Stream.concat(
+        run.versionFiles().stream()
+            .flatMap(name -> read(BackupManifest.Page.class, name).versions().stream()),
+        run.versions().stream());
+  }
+
+  private <T> T read(Class<T> type, String name) {
+    return Frame.decode(type, bytesOf(name), own(name).toString());
+  }
+
+  private byte[] bytesOf(String name) {
+    return access(
+        () -> {
+          try (SeekableByteChannel in = own(name).open()) {
+            return read(in, 0, Math.toIntExact(in.size())).array();
+          }
+        });
+  }
+
+  /** Some of the buffer remains if the file is too short. */
+  private static ByteBuffer read(SeekableByteChannel in, long offset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    if (in.position(offset) instanceof ReadOnlyChannel remote) {
+      remote.expect(offset, offset + length);
+    }
+    while (bytes.hasRemaining() && in.read(bytes) >= 0) {}
+    return bytes;
+  }
+
+  private Location own(String name) {
+    if (runOf(name) == 0) {
+      throw damaged("a manifest names a file that is not its own");
+    }
+    return folder.resolve(name);
   }
 
   byte[] block(String part, long offset, BackupManifest.Block block) {
-    if (runOf(part) == 0) {
-      throw damaged("a manifest names a file that is not its own");
-    }
     if (block.length() > MOST_BLOCK_BYTES) {
       throw damaged("a block is too long");
     }
-    ByteBuffer bytes = ByteBuffer.allocate(block.length());
-    boolean isWhole =
+    ByteBuffer bytes =
         access(
             () -> {
-              try (SeekableByteChannel in = folder.resolve(part).open().position(offset)) {
-                if (in instanceof ReadOnlyChannel remote) {
-                  remote.expect(offset, offset + block.length());
-                }
-                while (bytes.hasRemaining() && in.read(bytes) >= 0) {}
-                return !bytes.hasRemaining();
+              try (SeekableByteChannel in = own(part).open()) {
+                return read(in, offset, block.length());
               }
             });
-    if (!isWhole || Bytes.checksum(bytes.array(), 0, block.length()) != block.checksum()) {
+    if (bytes.hasRemaining() || Bytes.checksum(bytes.array(), 0, block.length()) != block.checksum()) {
       throw damaged(part + " has changed, or is cut short");
     }
     return bytes.array();
@@ -183,23 +218,100 @@ final class BackupFolder {
 
   /** Returns its name. */
   String addPart(int run, long random, byte[] blocks) {
-    String name = nameOf(run, "-%016x%s".formatted(random, PART));
-    access(() -> folder.resolve(name).create(READERS, blocks));
+    return add(run, random, PART, blocks);
+  }
+
+  private String add(int run, long random, String ending, byte[] bytes) {
+    String name = nameOf(run, "-%016x%s".formatted(random, ending));
+    if (!create(name, bytes)) {
+      throw changedOnWriting(name);
+    }
     return name;
   }
 
-  /** Returns false if another run has taken the number. */
-  boolean addManifest(int run, BackupManifest manifest) {
-    byte[] frame = Frame.encode(BackupManifest.class, manifest);
-    boolean isNew =
-        access(
-            () -> {
-              folder.flush();
-              boolean created = folder.resolve(nameOf(run, MANIFEST)).create(READERS, frame);
-              folder.flush();
-              return created;
-            });
-    return isNew || Arrays.equals(frame, Frame.encode(BackupManifest.class, manifest(run)));
+  /** Reads the file back. Returns false if its name was taken, by other bytes. */
+  private boolean create(String name, byte[] bytes) {
+    boolean isNew = access(() -> folder.resolve(name).create(READERS, bytes));
+    boolean isSame = Arrays.equals(bytes, bytesOf(name));
+    if (isNew && !isSame) {
+      // A spoilt manifest would hide all of the sound ones before it.
+      delete(name);
+      sync();
+      throw changedOnWriting(name);
+    }
+    return isSame;
+  }
+
+  private PermacodeException changedOnWriting(String name) {
+    return PermacodeException.unavailable(
+        "%s did not read back as it was written. Check its disk, and run this again."
+            .formatted(folder.resolve(name)));
+  }
+
+  /** Moves its versions to files of their own, if they fill more than one. */
+  BackupManifest pageVersions(int run, BackupManifest whole, LongSupplier random) {
+    List<List<VersionRecord>> pages = Batches.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
+    if (pages.size() <= 1) {
+      return whole;
+    }
+    List<String> files = new ArrayList<>();
+    for (List<VersionRecord> page : pages) {
+      byte[] frame = frameOf(BackupManifest.Page.class, new BackupManifest.Page(page));
+      files.add(add(run, random.getAsLong(), VERSIONS, frame));
+    }
+    return whole.withVersionsIn(files, digestOf(files));
+  }
+
+  /** No node reads a backup, so the cluster's level holds nothing back. */
+  private static <T> byte[] frameOf(Class<T> type, T record) {
+    return Frame.encode(type, record, FormatLevel.newest());
+  }
+
+  /** Fails if another run has taken the number. */
+  void addManifest(int run, BackupManifest manifest) {
+    sync();
+    if (!create(nameOf(run, MANIFEST), frameOf(BackupManifest.class, manifest))) {
+      throw overtaken();
+    }
+  }
+
+  private PermacodeException overtaken() {
+    return new PermacodeException(
+        Kind.EXISTS, "Another backup to " + folder + " has just finished. Run this again.");
+  }
+
+  /**
+   * Throws unless a run is durably part of the backup as it is now, whoever wrote it. One that
+   * replaces the runs before it frees their numbers, so having a manifest is not enough.
+   */
+  void requireKept(int run) {
+    BackupFolder now = new BackupFolder(folder);
+    BackupManifest last = manifest(Math.max(run, now.lastRun()));
+    if (run < last.firstRun()) {
+      throw overtaken();
+    }
+    sync();
+    if (folder instanceof LocalFile local) {
+      access(() -> syncNamesOf(local.real().path()));
+    }
+  }
+
+  /** A run, perhaps one that was killed, may have made any folder that this user can make. */
+  private static Path syncNamesOf(Path folder) throws IOException {
+    for (Path above = folder.getParent();
+        above != null && Files.isWritable(above) && Files.isReadable(above);
+        above = above.getParent()) {
+      new LocalFile(above).flush();
+    }
+    return folder;
+  }
+
+  private void sync() {
+    access(
+        () -> {
+          folder.flush();
+          return folder;
+        });
   }
 
   /**
@@ -222,15 +334,20 @@ final class BackupFolder {
 
   /** Deletes the runs that it has replaced, and what other tries at it have left. */
   void deleteLeftovers(int run, BackupManifest finished) {
-    Set<String> kept =
-        finished.parts().stream().map(BackupManifest.Part::name).collect(Collectors.toSet());
-    for (String name : names) {
-      if ((runOf(name) == run && name.endsWith(PART) && !kept.contains(name))
-          || (runOf(name) > 0 && runOf(name) < finished.firstRun())
-          // A run that was killed may have left an erased value in it.
-          || name.startsWith(LocalFile.TEMPORARY)) {
-        delete(name);
-      }
+    Set<String> kept = Set.copyOf(finished.files());
+    List<String> leftovers =
+        names.stream()
+            .filter(
+                name ->
+                    (runOf(name) == run && isPart(name) && !kept.contains(name))
+                        || (runOf(name) > 0 && runOf(name) < finished.firstRun())
+                        // A run that was killed may have left an erased value in it.
+                        || name.startsWith(LocalFile.TEMPORARY))
+            .toList();
+    if (!leftovers.isEmpty()) {
+      // The manifest's writer may not have lived to make its name durable.
+      sync();
+      leftovers.forEach(this::delete);
     }
   }
 

@@ -81,12 +81,16 @@ public final class BackupRun {
     last.ifPresent(it -> folder.deleteLeftovers(run - 1, it));
 
     Records news = recordsAfter(last.map(it -> it.head().version()).orElse(0L), head);
+    int runWithHead = run;
     if (last.isPresent() && news.versions().stream().anyMatch(it -> it.erased().isPresent())) {
       // A few thousand erased values are in nearly every file.
       write(Optional.empty(), recordsAfter(0, head), head, watcher);
     } else if (last.isEmpty() || !news.versions().isEmpty() || news.hasOtherRules(last.get())) {
       write(last, news, head, watcher);
+    } else {
+      runWithHead = run - 1;
     }
+    folder.requireKept(runWithHead);
     context.ask(new CatalogRequest.NoteBackup(spec.id()));
     return Summary.of(spec, head, strings, bytes);
   }
@@ -160,10 +164,7 @@ public final class BackupRun {
             parts,
             partsDigest,
             last.map(BackupManifest::firstRun).orElse(run));
-    if (!folder.addManifest(run, manifest)) {
-      throw new PermacodeException(
-          Kind.EXISTS, "Another backup to " + folder + " has just finished. Run this again.");
-    }
+    folder.addManifest(run, folder.pageVersions(run, manifest, context.scheduler()::randomLong));
   }
 
   /** Takes each shard's digest from its parent's to its own. */
@@ -182,7 +183,7 @@ public final class BackupRun {
       if (!segments.isEmpty()) {
         additions.add(
             new Carrier.Addition(
-                shard, digests[shard], segments, erased.get(shard).build().toArray()));
+                shard, digests[shard], segments, erased.get(shard).build().distinct().toArray()));
         digests[shard] = segments.getLast().shardDigest();
       }
     }

@@ -129,9 +129,7 @@ public final class LocalCarrier implements Carrier {
             return block;
           }
         } catch (PermacodeException e) {
-          if (e.kind() == Kind.NOT_FOUND || e.kind() == Kind.DENIED) {
-            throw e;
-          }
+          throwIfFinal(e);
           failedNodes.add(node);
           trouble = e.getMessage();
         }
@@ -143,6 +141,15 @@ public final class LocalCarrier implements Carrier {
         "No running node has code %d, of shard %d of '%s'. %s"
             .formatted(request.firstCodes()[0], request.shard(), spec.name(), trouble)
             .strip());
+  }
+
+  /** A node may be behind, so only the catalog can say that the dictionary is gone. */
+  private void throwIfFinal(PermacodeException ofNode) {
+    if (ofNode.kind() == Kind.DENIED) {
+      throw ofNode;
+    } else if (ofNode.kind() == Kind.NOT_FOUND) {
+      shardMap.refetch();
+    }
   }
 
   /** A node may not have heard of an erasure yet. */
@@ -166,6 +173,7 @@ public final class LocalCarrier implements Carrier {
               .call(node, new NodeRequest.Feed(spec.id(), supply))
               .await(PATIENCE.multipliedBy(2)));
     } catch (PermacodeException anotherHolderTakesOver) {
+      throwIfFinal(anotherHolderTakesOver);
       shardMap.refreshSoon();
       return Optional.empty();
     }

@@ -12,8 +12,8 @@ import java.util.List;
  */
 public record SealedVersions(
     @Tag(1) long dictionary,
-    @Tag(2) List<File> files,
-    @Tag(3) List<Landmark> landmarks,
+    @Tag(value = 2, anyLength = true) List<File> files,
+    @Tag(value = 3, anyLength = true) List<Landmark> landmarks,
     @Tag(4) long[] shardSizes,
     @Tag(5) long[] shardDigests) {
 

@@ -116,6 +116,12 @@ public record VersionRecord(
                         && shards[i] < spec.shards());
   }
 
+  /** About its bytes. Where sealed files end depends on it, so it is the same in every release. */
+  public int weight() {
+    int entries = shards.length + erased.map(it -> it.shards().length).orElse(0);
+    return 128 + 12 * entries + 8 * runs.length;
+  }
+
   public Version version() {
     long added = 0;
     long digest = Digests.fold(parent.digest(), attempt, rebase);

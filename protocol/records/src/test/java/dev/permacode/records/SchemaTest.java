@@ -27,6 +27,7 @@ class SchemaTest {
           MilestoneRecord.class,
           WitnessEntry.class,
           BackupManifest.class,
+          BackupManifest.Page.class,
           CheckTimes.class,
           PackDirectory.class,
           IndexDirectory.class,

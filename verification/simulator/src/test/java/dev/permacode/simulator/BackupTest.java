@@ -204,7 +204,7 @@ class BackupTest extends ScriptedCluster {
           backUp(it);
           eraseAndBackUp(it, "date");
         };
-    assertThat(backUpOvertakenBy(oneThatAddsAndOneThatReplaces)).isCompleted();
+    assertThat(backUpOvertakenBy(oneThatAddsAndOneThatReplaces)).isCompletedExceptionally();
     call(it -> it.drop(IDS));
     assertThat(call(this::restoreNewest).size()).isEqualTo(4);
   }

@@ -1,5 +1,8 @@
 package dev.permacode.pipeline.worker;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import dev.permacode.backup.Batches;
 import dev.permacode.backup.Carrier;
 import dev.permacode.backup.LocalCarrier;
 import dev.permacode.client.routing.ClientContext;
@@ -30,7 +33,8 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
   /** More than one, so that quick workers take more. */
   private static final int SHARES_PER_WORKER = 2;
 
-  private static final int SEGMENTS_PER_REQUEST = 20_000;
+  private static final int REQUEST_BYTES = 2 << 20;
+  private static final int MOST_REQUEST_BYTES = 16 << 20;
   private static final int FEEDS_PER_WORKER = 8;
   private static final long LOOK_AGAIN_MILLIS = 200;
 
@@ -79,12 +83,24 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
 
     @Override
     public List<BackupManifest.Part> copy(int run, List<Addition> additions, LongConsumer copied) {
-      long segments = additions.stream().mapToLong(it -> it.segments().size()).sum();
-      long shares =
-          Math.max((long) SHARES_PER_WORKER * team.members.size(), segments / SEGMENTS_PER_REQUEST);
-      int shardsEach = (int) Math.max(1, Math.ceilDiv(additions.size(), shares));
-      return dispatch(
-          run, additions.stream().gather(Gatherers.windowFixed(shardsEach)).toList(), copied);
+      Map<Boolean, List<Addition>> byFit =
+          additions.stream()
+              .collect(Collectors.partitioningBy(it -> jsonBytes(it) <= MOST_REQUEST_BYTES));
+      List<Addition> fitting = byFit.getOrDefault(true, List.of());
+      int shardsEach = Math.max(1, Math.ceilDiv(fitting.size(), SHARES_PER_WORKER * team.members.size()));
+      List<List<Addition>> shares =
+          fitting.stream()
+              .gather(Gatherers.windowFixed(shardsEach))
+              .flatMap(some -> Batches.of(some, Shared::jsonBytes, REQUEST_BYTES).stream())
+              .toList();
+
+      List<BackupManifest.Part> parts = new ArrayList<>(dispatch(run, shares, copied));
+      parts.addAll(here.copy(run, byFit.getOrDefault(false, List.of()), copied));
+      return parts;
+    }
+
+    private static long jsonBytes(Addition addition) {
+      return 100L * addition.segments().size() + 16L * addition.erased().length;
     }
 
     private List<BackupManifest.Part> dispatch(

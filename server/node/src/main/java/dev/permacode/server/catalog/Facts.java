@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
  */
 public final class Facts {
   /** Bounds a reply, and the work for it. */
-  private static final int MAX_SHARD_ENTRIES = 1 << 18;
+  private static final int MAX_RECORD_BYTES = 3 << 20;
 
   private static final int MAX_VERSIONS = 4096;
 
@@ -146,13 +146,13 @@ public final class Facts {
     catalog.requireNamed(request.dictionary(), request.name());
     catalog.refuseIfRestoring(request.dictionary());
     List<Version> versions = new ArrayList<>();
-    int entries = 0;
+    int bytes = 0;
     for (long version = request.from();
-        version <= request.to() && hasRoom(versions, entries);
+        version <= request.to() && hasRoom(versions, bytes);
         version++) {
       VersionRecord record = recordForReader(request.dictionary(), version);
       versions.add(record.version());
-      entries += record.shards().length;
+      bytes += record.weight();
     }
     long last = versions.isEmpty() ? 0 : versions.getLast().version();
     return catalog.read(
@@ -164,13 +164,14 @@ public final class Facts {
 
   public Reply.Located locate(CatalogRequest.Locate request) {
     List<Reply.Spread> spreads = new ArrayList<>();
-    int entries = 0;
+    int bytes = 0;
     long previous = -1;
     for (long code : request.codes()) {
       long version = catalog.read(request.dictionary(), log -> log.versionOf(code));
-      if (version != previous && hasRoom(spreads, entries)) {
-        spreads.add(recordForReader(request.dictionary(), version).spread());
-        entries += spreads.getLast().shards().length;
+      if (version != previous && hasRoom(spreads, bytes)) {
+        VersionRecord record = recordForReader(request.dictionary(), version);
+        spreads.add(record.spread());
+        bytes += record.weight();
         previous = version;
       }
     }
@@ -179,13 +180,13 @@ public final class Facts {
 
   public Reply.Changes history(CatalogRequest.History request) {
     List<Change> changes = new ArrayList<>();
-    int entries = 0;
-    for (int i = 0; i < request.versions().length && hasRoom(changes, entries); i++) {
+    int bytes = 0;
+    for (int i = 0; i < request.versions().length && hasRoom(changes, bytes); i++) {
       long version = request.versions()[i];
       VersionRecord record = record(request.dictionary(), version);
       Head head = catalog.read(request.dictionary(), log -> log.head(version));
       changes.add(record.change(head, request.shards()));
-      entries += record.shards().length;
+      bytes += record.weight();
     }
     Lineage lineage = catalog.lineage(request.dictionary());
     return new Reply.Changes(
@@ -202,18 +203,19 @@ public final class Facts {
         catalog.read(dictionary, log -> List.copyOf(log.erasures.tailSet(request.after(), false)));
     IntStream.Builder shards = IntStream.builder();
     LongStream.Builder positions = LongStream.builder();
-    for (int next = 0, entries = 0;
+    for (int next = 0, bytes = 0;
         next < versions.size() && versions.get(next) <= through;
         next++) {
-      ErasedPlaces places = record(dictionary, versions.get(next)).erased().orElseThrow();
+      VersionRecord record = record(dictionary, versions.get(next));
+      ErasedPlaces places = record.erased().orElseThrow();
       for (int i = 0; i < places.shards().length; i++) {
         if (Arrays.binarySearch(request.shards(), places.shards()[i]) >= 0) {
           shards.add(places.shards()[i]);
           positions.add(places.positions()[i]);
         }
       }
-      entries += places.shards().length;
-      through = entries < MAX_SHARD_ENTRIES ? through : versions.get(next);
+      bytes += record.weight();
+      through = bytes < MAX_RECORD_BYTES ? through : versions.get(next);
     }
     Lineage lineage = catalog.lineage(dictionary).through(catalog.head(dictionary, through));
     return new Reply.Erased(shards.build().toArray(), positions.build().toArray(), lineage);
@@ -225,19 +227,19 @@ public final class Facts {
       throw request.through().notInThisHistory();
     }
     List<byte[]> frames = new ArrayList<>();
-    int entries = 0;
+    int bytes = 0;
     for (long version = request.from();
-        version <= request.through().version() && hasRoom(frames, entries);
+        version <= request.through().version() && hasRoom(frames, bytes);
         version++) {
       VersionRecord record = record(request.dictionary(), version);
       frames.add(Frame.encode(VersionRecord.class, record));
-      entries += record.shards().length;
+      bytes += record.weight();
     }
     return new Reply.Records(Frame.encode(RuleRecord.class, rules), frames);
   }
 
-  private static boolean hasRoom(List<?> versions, int entries) {
-    return versions.size() < MAX_VERSIONS && entries < MAX_SHARD_ENTRIES;
+  private static boolean hasRoom(List<?> versions, int bytes) {
+    return versions.size() < MAX_VERSIONS && bytes < MAX_RECORD_BYTES;
   }
 
   /** A stopped dictionary can't deny a later version, which may be one that it has lost. */

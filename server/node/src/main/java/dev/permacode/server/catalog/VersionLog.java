@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 
 /** A dictionary's version records. The newest are in a spool, until a snapshot seals them (R12). */
 final class VersionLog {
-  /** A record that is not sealed. Its weight is about its bytes, and the same in every release. */
+  /** A record that is not sealed. */
   private record Recent(Head head, int loadIdHash, int weight, Supplier<byte[]> bytes) {}
 
   final RuleLog rules = new RuleLog();
@@ -156,12 +156,11 @@ final class VersionLog {
 
   void append(VersionRecord record) {
     lineage = lineage.then(record.version());
-    int entries = record.shards().length + record.erased().map(it -> it.shards().length).orElse(0);
     recent.add(
         new Recent(
             head(),
             SealedRecords.hash(record.loadId()),
-            128 + 12 * entries + 8 * record.runs().length,
+            record.weight(),
             keep(Codec.encode(VersionRecord.class, record))));
     changedMillis = record.timeMillis();
     record.erased().ifPresent(_ -> erasures.add(head().version()));

@@ -1,0 +1,183 @@
+package dev.permacode.simulator;
+
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.permacode.core.strings.Strings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.backup.Backup;
+import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.RestoreRun;
+import dev.permacode.backup.Summary;
+import dev.permacode.backup.Watcher;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.simulator.world.MemoryLocation;
+import dev.permacode.store.Location;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup succeeds only if its folder durably has the version that it names. */
+class BackupFolderTest extends ScriptedCluster {
+  private static final BiConsumer<String, String> NOTHING = (_, _) -> {};
+
+  private final MemoryLocation folder = new MemoryLocation();
+  private SortedMap<String, byte[]> durable = new TreeMap<>();
+
+  /** Hears each operation and its file, once it is done. */
+  private BiConsumer<String, String> after = NOTHING;
+
+  BackupFolderTest() {
+    super(new Scene(1, 3, 2, 1 << 30));
+  }
+
+  private Location watched(Location real) {
+    return (Location)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Location.class},
+            (_, method, arguments) -> {
+              try {
+                Object result = method.invoke(real, arguments);
+                if (method.getName().equals("flush")) {
+                  durable = new TreeMap<>(folder.files());
+                }
+                after.accept(method.getName(), real.name());
+                return result instanceof Location inner ? watched(inner) : result;
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  private Summary backUp(Permacode client) {
+    return BackupRun.backUp(client, IDS, watched(folder), Watcher.NONE);
+  }
+
+  private long sizeRestoredAfterAPowerCut() {
+    call(it -> it.drop(IDS));
+    Backup backup = Backup.open(new MemoryLocation(durable, ""), OptionalLong.empty());
+    return call(it -> RestoreRun.restore(it, backup, IDS, 3, Watcher.NONE)).size();
+  }
+
+  private static long eraseTheFirst(Permacode client) {
+    return client.dictionary(IDS).latest().erase(new Codes(new long[] {1})).version();
+  }
+
+  private void dieAfterTheManifest() {
+    after =
+        (operation, file) -> {
+          if (operation.equals("create") && file.endsWith(".manifest")) {
+            after =
+                (_, _) -> {
+                  throw PermacodeException.unavailable("It was killed.");
+                };
+            after.accept(operation, file);
+          }
+        };
+    failure(Kind.UNAVAILABLE, this::backUp);
+    after = NOTHING;
+  }
+
+  @Test
+  void aRetryWithNothingToAddSyncsWhatAKilledRunLeft() {
+    load(IDS, "apple");
+    call(this::backUp);
+    load(IDS, "banana");
+    dieAfterTheManifest();
+
+    assertThat(call(this::backUp).size()).isEqualTo(2);
+    assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(2);
+  }
+
+  @Test
+  void replacedRunsGoForGoodAndOnlyOnceTheirReplacementIsDurable() {
+    load(IDS, "apple");
+    call(this::backUp);
+    call(BackupFolderTest::eraseTheFirst);
+    dieAfterTheManifest();
+    after =
+        (operation, _) -> {
+          if (operation.equals("delete")) {
+            assertThat(durable).containsKey("00000002.manifest");
+          }
+        };
+
+    call(this::backUp);
+    assertThat(durable.keySet()).noneMatch(name -> name.startsWith("00000001"));
+  }
+
+  @Test
+  void aRunWhoseNumberWasTakenAndFreedAgainFails() {
+    load(IDS, "apple");
+    String refusal =
+        failure(
+            Kind.EXISTS,
+            client -> {
+              after =
+                  (_, _) -> {
+                    after = NOTHING;
+                    backUp(client);
+                    eraseTheFirst(client);
+                    backUp(client);
+                    load(client, IDS, "banana");
+                  };
+              return backUp(client);
+            });
+
+    assertThat(refusal).contains("Another backup");
+    assertThat(call(this::backUp).size()).isEqualTo(2);
+    assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".strings", ".manifest"})
+  void aFileThatIsSpoiltOnWritingLeavesTheBackupAsItWas(String ending) {
+    load(IDS, "apple");
+    load(IDS, "banana");
+    call(this::backUp);
+    call(BackupFolderTest::eraseTheFirst);
+    after =
+        (operation, file) -> {
+          if (operation.equals("create") && file.endsWith(ending)) {
+            byte[] spoilt = folder.files().get(file).clone();
+            spoilt[0] ^= 1;
+            folder.files().put(file, spoilt);
+          }
+        };
+
+    assertThat(failure(Kind.UNAVAILABLE, this::backUp)).contains("did not read back");
+    assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(2);
+  }
+
+  @Test
+  void versionsThatFillMoreThanAPageGoToFilesOfTheirOwn() {
+    int count = 150_000;
+    Strings rows = Strings.of(IntStream.range(0, count).mapToObj(row -> "id-" + row).toList());
+    call(it -> it.dictionary(IDS).load(rows));
+    for (int spared = 5; spared > 0; spared--) {
+      Codes codes = new Codes(LongStream.rangeClosed(1, count - spared).toArray());
+      call(it -> it.dictionary(IDS).latest().erase(codes));
+    }
+    call(this::backUp);
+    load(IDS, "id-" + count);
+    call(this::backUp);
+    call(this::backUp);
+
+    List<String> pages = durable.keySet().stream().filter(it -> it.endsWith(".versions")).toList();
+    assertThat(pages).hasSize(2);
+    folder.files().remove(pages.getFirst());
+    assertThat(failure(Kind.DAMAGED, this::backUp)).contains("have gone");
+    assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(count + 1);
+  }
+}

@@ -97,6 +97,8 @@ Sources were many already, since a shard's first holder varies. A wiped node has
 
 ## Reading back later
 
+This was [undone](bugs/drain-hands-the-only-replica-to-a-spoilt-copy.md), since a drain or a restore could end on a spoilt copy.
+
 A repaired file now counts once it is synced and its strings, read from the cache, match the catalog, as a load's file does. The scrub then reads it from the disk at once, at its own pace, so a bad new disk still shows soon.
 The disk does the same work in all, but the replica is back sooner. Nothing is deleted for such a file until it has been read (R8). A node that holds any damaged file reads back first, as before, or a disk that spoils every write would fill up with copies.
 

@@ -1,27 +1,23 @@
 package dev.permacode.backup;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import dev.permacode.core.wire.FormatLevel;
-import dev.permacode.records.VersionRecord;
-import java.util.stream.Stream;
-import java.util.function.LongSupplier;
-import java.util.ArrayList;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.Frame;
+import dev.permacode.records.VersionRecord;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -29,14 +25,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings and N-RANDOM.versions, as many as it
- * needs, and then N.manifest.
+ * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings and
+ * N-RANDOM.versions, as many as it needs, and then N.manifest.
  */
 final class BackupFolder {
   private static final String LABEL = "permacode-backup";
@@ -105,8 +103,7 @@ final class BackupFolder {
   void requireAllFiles(int run, BackupManifest last) {
     Set<String> parts =
         names.stream()
-            .filter(
-                name -> isPart(name) && runOf(name) >= last.firstRun() && runOf(name) <= run)
+            .filter(name -> isPart(name) && runOf(name) >= last.firstRun() && runOf(name) <= run)
             .collect(Collectors.toCollection(TreeSet::new));
     boolean isWhole =
         IntStream.rangeClosed(last.firstRun(), run)
@@ -146,19 +143,19 @@ final class BackupFolder {
     return access(
         () -> {
           try (SeekableByteChannel in = own(name).open()) {
-            return read(in, 0, Math.toIntExact(in.size())).array();
+            return read(in, 0, Math.toIntExact(in.size()));
           }
         });
   }
 
-  /** Some of the buffer remains if the file is too short. */
-  private static ByteBuffer read(SeekableByteChannel in, long offset, int length) throws IOException {
+  /** Fewer if the file is too short. */
+  private static byte[] read(SeekableByteChannel in, long offset, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     if (in.position(offset) instanceof ReadOnlyChannel remote) {
       remote.expect(offset, offset + length);
     }
     while (bytes.hasRemaining() && in.read(bytes) >= 0) {}
-    return bytes;
+    return bytes.hasRemaining() ? Arrays.copyOf(bytes.array(), bytes.position()) : bytes.array();
   }
 
   private Location own(String name) {
@@ -172,17 +169,18 @@ final class BackupFolder {
     if (block.length() > MOST_BLOCK_BYTES) {
       throw damaged("a block is too long");
     }
-    ByteBuffer bytes =
+    byte[] bytes =
         access(
             () -> {
               try (SeekableByteChannel in = own(part).open()) {
                 return read(in, offset, block.length());
               }
             });
-    if (bytes.hasRemaining() || Bytes.checksum(bytes.array(), 0, block.length()) != block.checksum()) {
+    if (bytes.length < block.length()
+        || Bytes.checksum(bytes, 0, block.length()) != block.checksum()) {
       throw damaged(part + " has changed, or is cut short");
     }
-    return bytes.array();
+    return bytes;
   }
 
   PermacodeException damaged(String how) {
@@ -250,7 +248,8 @@ final class BackupFolder {
 
   /** Moves its versions to files of their own, if they fill more than one. */
   BackupManifest pageVersions(int run, BackupManifest whole, LongSupplier random) {
-    List<List<VersionRecord>> pages = Batches.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
+    List<List<VersionRecord>> pages =
+        Batches.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
     if (pages.size() <= 1) {
       return whole;
     }

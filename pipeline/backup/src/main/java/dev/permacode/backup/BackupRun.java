@@ -4,7 +4,6 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;

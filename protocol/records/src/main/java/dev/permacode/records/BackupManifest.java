@@ -1,8 +1,8 @@
 package dev.permacode.records;
 
-import java.util.stream.Stream;
 import dev.permacode.core.wire.Tag;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one run of a backup added to its folder. It is written last, so a run without one counts for
@@ -26,13 +26,22 @@ public record BackupManifest(
     @Tag(value = 9, since = 5) List<String> versionFiles) {
 
   /** One that holds its versions itself. */
-  public BackupManifest(StoredSpec spec, RuleRecord rules, StoredHead head, List<VersionRecord> versions, long[] shardDigests, List<Part> parts, long partsDigest, int firstRun) {
+  public BackupManifest(
+      StoredSpec spec,
+      RuleRecord rules,
+      StoredHead head,
+      List<VersionRecord> versions,
+      long[] shardDigests,
+      List<Part> parts,
+      long partsDigest,
+      int firstRun) {
     this(spec, rules, head, versions, shardDigests, parts, partsDigest, firstRun, List.of());
   }
 
   /** The same, with its versions moved to files whose names have this digest. */
   public BackupManifest withVersionsIn(List<String> files, long digest) {
-    return new BackupManifest(spec, rules, head, List.of(), shardDigests, parts, partsDigest + digest, firstRun, files);
+    return new BackupManifest(
+        spec, rules, head, List.of(), shardDigests, parts, partsDigest + digest, firstRun, files);
   }
 
   /** The names of its run's other files. */

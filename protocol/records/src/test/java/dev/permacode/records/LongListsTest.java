@@ -21,7 +21,8 @@ class LongListsTest {
 
   @Test
   void theLandmarksOfASnapshot() {
-    List<SealedVersions.Landmark> landmarks = Collections.nCopies(MANY, zero(SealedVersions.Landmark.class));
+    List<SealedVersions.Landmark> landmarks =
+        Collections.nCopies(MANY, zero(SealedVersions.Landmark.class));
     SealedVersions sealed = new SealedVersions(1, List.of(), landmarks, new long[0], new long[0]);
 
     assertThat(readBack(SealedVersions.class, sealed).landmarks().size()).isEqualTo(MANY);
@@ -31,7 +32,15 @@ class LongListsTest {
   void theVersionsOfAManifestInFormatFour() {
     List<VersionRecord> versions = Collections.nCopies(MANY, zero(VersionRecord.class));
     BackupManifest manifest =
-        new BackupManifest(zero(StoredSpec.class), zero(RuleRecord.class), zero(StoredHead.class), versions, new long[0], List.of(), 0, 1);
+        new BackupManifest(
+            zero(StoredSpec.class),
+            zero(RuleRecord.class),
+            zero(StoredHead.class),
+            versions,
+            new long[0],
+            List.of(),
+            0,
+            1);
 
     assertThat(readBack(BackupManifest.class, manifest).versions().size()).isEqualTo(MANY);
   }

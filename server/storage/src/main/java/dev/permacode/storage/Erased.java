@@ -1,6 +1,7 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 import java.util.Arrays;
@@ -12,30 +13,71 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * The positions of a dictionary's erased strings, in the shards that a node has. It never changes,
  * so whoever writes a slab goes by one list from start to end.
+ *
+ * <p>It stays in memory for good, and no digest of a shard tells a tombstone from its string. So
+ * each position is checked as it is used, and any call may throw {@code DAMAGED}.
  */
 public final class Erased {
   public static final Erased NONE = new Erased(Map.of());
 
-  private static final InShard NONE_IN_SHARD = InShard.of(LongStream.empty());
+  private static final InShard NONE_IN_SHARD = new InShard(new long[0], new long[1]);
 
-  /** Rising positions, and the digest of those before each. */
-  private record InShard(long[] positions, long[] digests) {
-    static InShard of(LongStream all) {
-      long[] positions = all.sorted().distinct().toArray();
-      long[] digests = new long[positions.length + 1];
-      for (int i = 0; i < positions.length; i++) {
-        digests[i + 1] = digests[i] + Digests.mix(positions[i]);
-      }
-      return new InShard(positions, digests);
+  /** Rising positions, and the digest of those before each. Each array vouches for the other. */
+  private static final class InShard {
+    private final long[] positions;
+    private final long[] digests;
+    private volatile boolean hasChanged;
+
+    private InShard(long[] positions, long[] digests) {
+      this.positions = positions;
+      this.digests = digests;
     }
 
+    InShard plus(LongStream more) {
+      long[] added = more.filter(position -> !has(position)).sorted().distinct().toArray();
+      if (added.length == 0) {
+        return this;
+      }
+      long[] all = new long[positions.length + added.length];
+      long[] sums = new long[all.length + 1];
+      for (int i = 0, old = 0; i < all.length; i++) {
+        boolean takesOld =
+            old < positions.length && (i - old == added.length || positionAt(old) < added[i - old]);
+        long position = takesOld ? positionAt(old++) : added[i - old];
+        all[i] = position;
+        sums[i + 1] = sums[i] + Digests.mix(position);
+      }
+      return new InShard(all, sums);
+    }
+
+    long positionAt(int index) {
+      long position = positions[index];
+      if (digests[index + 1] - digests[index] != Digests.mix(position)) {
+        hasChanged = true;
+        throw PermacodeException.damaged(
+            "The list of erased codes has changed in memory. Test this machine's memory.");
+      }
+      return position;
+    }
+
+    /** A search that a changed position misled ends beside it. */
     int countThrough(long position) {
-      return Spans.floor(Arrays.binarySearch(positions, position)) + 1;
+      int count = Spans.floor(Arrays.binarySearch(positions, position)) + 1;
+      for (int i = Math.max(0, count - 1); i <= count && i < positions.length; i++) {
+        positionAt(i);
+      }
+      return count;
+    }
+
+    boolean has(long position) {
+      int count = countThrough(position);
+      return count > 0 && positionAt(count - 1) == position;
     }
   }
 
@@ -51,11 +93,7 @@ public final class Erased {
       more.computeIfAbsent(shards[i], _ -> LongStream.builder()).add(positions[i]);
     }
     Map<Integer, InShard> all = new HashMap<>(byShard);
-    more.forEach(
-        (shard, some) ->
-            all.put(
-                shard,
-                InShard.of(LongStream.concat(LongStream.of(in(shard).positions), some.build()))));
+    more.forEach((shard, some) -> all.put(shard, in(shard).plus(some.build())));
     return new Erased(all);
   }
 
@@ -68,7 +106,12 @@ public final class Erased {
   }
 
   public boolean has(int shard, long position) {
-    return Arrays.binarySearch(in(shard).positions, position) >= 0;
+    return in(shard).has(position);
+  }
+
+  /** Whether a check has failed, so that the list must be fetched again. */
+  public boolean hasChanged() {
+    return byShard.values().stream().anyMatch(some -> some.hasChanged);
   }
 
   /** Of a shard's erased positions above one and up to another. It is 0 if there are none. */
@@ -80,11 +123,9 @@ public final class Erased {
   /** The ordinals of a link's erased strings. */
   NavigableSet<Integer> ordinalsIn(Link link) {
     InShard some = in(link.slab().header().shard());
-    return Arrays.stream(
-            some.positions,
-            some.countThrough(link.codeAt(0) - 1),
-            some.countThrough(link.last().size()))
-        .mapToObj(link::ordinalOf)
+    return IntStream.range(
+            some.countThrough(link.codeAt(0) - 1), some.countThrough(link.last().size()))
+        .mapToObj(i -> link.ordinalOf(some.positionAt(i)))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
@@ -107,7 +148,7 @@ public final class Erased {
       for (int i = some.countThrough(before), end = some.countThrough(before + step);
           i < end;
           i++) {
-        chosen.set(done + (int) (some.positions[i] - firstPositions[range]));
+        chosen.set(done + (int) (some.positionAt(i) - firstPositions[range]));
       }
     }
     return chosen;

@@ -136,6 +136,11 @@ public interface Holdings extends AutoCloseable {
    */
   void noteErased(int[] shards, long[] positions);
 
+  Erased erased();
+
+  /** For a list that {@linkplain Erased#hasChanged has changed}. */
+  void replaceErased(Erased all);
+
   /** Clears the cache of what searches have found, when there is reason to distrust them. */
   void forgetRecent();
 

@@ -104,10 +104,9 @@ final class PackCheck {
   }
 
   /** Throws unless a file that has yet to get its name reads back whole. */
-  static void requireSound(PackFile pack) {
+  static void requireSound(PackFile pack, Priority priority, LongConsumer pace) {
     Optional<String> damage =
-        new PackCheck(
-                pack, pack.name() + StoredFile.UNFINISHED, pack.slabs(), Priority.REPAIR, _ -> {})
+        new PackCheck(pack, pack.name() + StoredFile.UNFINISHED, pack.slabs(), priority, pace)
             .markFaults();
     if (damage.isPresent()) {
       throw changedByDisk(damage.get());

@@ -29,7 +29,6 @@ final class PackFile implements StoredFile {
   private final CachedFile file;
   private volatile long size;
   private volatile long modified;
-  private volatile boolean leftUnread;
   private volatile boolean hasStrayPages;
 
   PackFile(Scheduler scheduler, Cache cache, String name, CachedFile file) {
@@ -156,17 +155,6 @@ final class PackFile implements StoredFile {
           .filter(i -> !except.contains(i))
           .forEach(i -> slabs.get(i).markChecked());
     }
-  }
-
-  /** Like a file found at the start, it must be read before another is deleted for it (R8). */
-  void leaveUnread() {
-    slabs().forEach(slab -> slab.setUnread(true));
-    leftUnread = true;
-  }
-
-  @Override
-  public boolean wasLeftUnread() {
-    return leftUnread;
   }
 
   void noteComplete(int directoryBytes) {

@@ -247,10 +247,6 @@ final class PackHoldings implements Holdings {
     return disk;
   }
 
-  synchronized boolean hasDamage() {
-    return files.hasUnreadable() || files.inUse().stream().anyMatch(PackFile::hasDamagedSlab);
-  }
-
   synchronized List<String> unreadable() {
     return files.unreadable();
   }
@@ -340,10 +336,15 @@ final class PackHoldings implements Holdings {
 
   @Override
   public synchronized void noteErased(int[] inShards, long[] positions) {
-    erased = erased.plus(inShards, positions);
     if (positions.length > 0) {
-      forgetRecent();
+      replaceErased(erased.plus(inShards, positions));
     }
+  }
+
+  @Override
+  public synchronized void replaceErased(Erased all) {
+    erased = all;
+    forgetRecent();
   }
 
   @Override
@@ -363,7 +364,8 @@ final class PackHoldings implements Holdings {
     recent = closed ? recent : new RecentStrings(cache, erased);
   }
 
-  Erased erased() {
+  @Override
+  public Erased erased() {
     return erased;
   }
 

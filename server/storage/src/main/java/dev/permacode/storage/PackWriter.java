@@ -113,7 +113,7 @@ final class PackWriter implements AutoCloseable {
    * As {@link #seal()}, for slabs that have been checked: the disk must first give them back whole.
    */
   Optional<PackFile> sealChecked() {
-    return seal(PackCheck::requireSound);
+    return seal(file -> PackCheck.requireSound(file, priority, _ -> {}));
   }
 
   /** The threads for going through slabs in the background. */
@@ -124,6 +124,7 @@ final class PackWriter implements AutoCloseable {
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
   void checkMerged(PackFile file, LongConsumer pace) {
     // What replaces a file must have been read back from the disk (R8).
+    PackCheck.requireSound(file, priority, pace);
     file.bytes().forget(0, file.size());
     List<Slab> slabs = file.slabs();
     scheduler.parallel(

@@ -23,14 +23,10 @@ public final class RepairFile implements AutoCloseable {
 
   /**
    * Makes what the writers have finished durable, and gives it to its shards. Returns whether there
-   * was any.
-   *
-   * <p>Reading it back would halve the speed of a rebuild or a restore. So that is left to the
-   * scrub, unless this disk has spoilt something already, and may go on to fill up with bad copies.
+   * was any. It is read back first, since a copy that counts lets a drain or a restore end (R8).
    */
   public boolean publish() {
-    Optional<PackFile> file =
-        holdings.hasDamage() ? pack.sealChecked() : pack.seal(PackFile::leaveUnread);
+    Optional<PackFile> file = pack.sealChecked();
     file.ifPresent(holdings::addMerged);
     return file.isPresent();
   }

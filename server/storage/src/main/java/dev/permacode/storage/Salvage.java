@@ -82,7 +82,19 @@ final class Salvage {
         break;
       }
     }
-    return Packer.pack(erased.applyTo(strings, hash, shard, firstCodes, counts));
+    return Packer.pack(oneBlockOf(erased.applyTo(strings, hash, shard, firstCodes, counts)));
+  }
+
+  /** A tombstone may be longer than its string. */
+  private Strings oneBlockOf(Strings hidden) {
+    if (erased.isEmpty() || !PackedBlock.isFull(hidden)) {
+      return hidden;
+    }
+    Strings fitting = new Strings();
+    while (!PackedBlock.isFull(fitting) && fitting.count() < hidden.count()) {
+      fitting.add(hidden, fitting.count());
+    }
+    return fitting;
   }
 
   private long left() {

@@ -34,6 +34,7 @@ final class Slab {
   private final SlabHeader header;
   private final long[] extents;
   private volatile boolean damaged;
+  private volatile long lastMarking;
 
   /** What a {@link SlabCheck} found under sound checksums. No later read can undo it. */
   private volatile boolean wrongStrings;
@@ -96,6 +97,11 @@ final class Slab {
 
   boolean isDamaged() {
     return damaged;
+  }
+
+  /** Whether it has been damaged since {@link #markings} gave this, even if it has recovered. */
+  boolean wasDamagedSince(long markings) {
+    return damaged || lastMarking > markings;
   }
 
   boolean isChecked() {
@@ -345,7 +351,7 @@ final class Slab {
 
   PermacodeException markDamaged(String fault) {
     damaged = true;
-    MARKINGS.incrementAndGet();
+    lastMarking = MARKINGS.incrementAndGet();
     return PermacodeException.damaged(
         "Shard " + header.shard() + " in file " + file.name() + " " + fault + ".");
   }

@@ -138,6 +138,7 @@ final class SlabCheck {
 
   private static boolean proves(
       DictionarySpec spec, Link link, int ordinal, long digest, @Nullable RunBuilder index) {
+    long markings = Slab.markings();
     try {
       return new SlabCheck(spec, link, ordinal, digest, index).proves();
     } catch (RuntimeException e) {
@@ -145,7 +146,7 @@ final class SlabCheck {
       if (e instanceof PermacodeException known
           && (known.kind() == Kind.UNAVAILABLE
               || known.kind() == Kind.DISK_FULL
-              || link.slab().isDamaged())) {
+              || link.slab().wasDamagedSince(markings))) {
         throw e;
       }
       // Bytes that are wrong under a sound checksum can trip their reader in any way.

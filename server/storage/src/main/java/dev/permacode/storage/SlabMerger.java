@@ -1,5 +1,6 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
@@ -76,6 +77,10 @@ final class SlabMerger {
       } else {
         repack(link, packed, first, inBlock);
       }
+    }
+    if (!toErase.equals(erased.ordinalsIn(link))) {
+      throw PermacodeException.damaged(
+          "The strings to erase changed during a merge. Test this machine's memory.");
     }
   }
 

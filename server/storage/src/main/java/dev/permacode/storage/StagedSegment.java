@@ -144,7 +144,8 @@ public final class StagedSegment {
 
   private Acknowledgement rebaseAlone(Chain chain, long size) {
     dropThrough(chain, size);
-    if (isDamaged()) {
+    // A failed read leaves the drops partial, and its mark may have been taken off again.
+    if (checkedSize < size || isDamaged()) {
       throw PermacodeException.damaged("A segment of shard " + header.shard() + " is damaged.");
     }
     return new Acknowledgement(header.shard(), count, digest);

@@ -35,7 +35,8 @@ public final class StagingFile implements AutoCloseable {
 
   /** Makes the segments durable. Returns whether that took a file. */
   public boolean seal() {
-    sealed = pack.seal();
+    // Otherwise another disk has each segment before the commit.
+    sealed = pack.spec().majority() == 1 ? pack.sealChecked() : pack.seal();
     return sealed.isPresent();
   }
 

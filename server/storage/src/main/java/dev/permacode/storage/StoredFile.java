@@ -18,9 +18,6 @@ public sealed interface StoredFile permits PackFile {
 
   boolean hasDamagedSlab();
 
-  /** Whether a repair made it, and left its first reading from the disk to the scrub. */
-  boolean wasLeftUnread();
-
   /** Which of its slabs have been checked, so that a restart need not read them all again. */
   CheckTimes.Indexed checks();
 

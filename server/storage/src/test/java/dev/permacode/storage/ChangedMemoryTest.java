@@ -4,13 +4,16 @@ import static dev.permacode.storage.Reference.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.testkit.InlineScheduler;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,5 +91,43 @@ class ChangedMemoryTest {
         new PackHoldings(new InlineScheduler(), replica.disk.newCache(), wrong, new int[] {0})) {
       assertThatThrownBy(misled.checks()::requireOwnSeed).hasMessageContaining("seed");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"positions", "digests"})
+  void inTheErasedPositions(String array) throws ReflectiveOperationException {
+    long[] positions = {3, 20, 21, 40, 77};
+    for (int bit = 0; bit < positions.length * Long.SIZE; bit++) {
+      Erased erased = Erased.NONE.plus(new int[positions.length], positions);
+      flip(erased, array, bit);
+
+      for (long position = 1; position < 100; position++) {
+        try {
+          assertThat(erased.has(0, position))
+              .isEqualTo(Arrays.binarySearch(positions, position) >= 0);
+        } catch (PermacodeException refused) {
+          assertThat(erased.hasChanged()).isTrue();
+        }
+      }
+      assertThatThrownBy(() -> erased.plus(new int[1], new long[] {90}))
+          .hasMessageContaining("changed in memory");
+      assertThatThrownBy(() -> erased.among(100, 0, new long[] {1}, new int[] {100}))
+          .hasMessageContaining("changed in memory");
+    }
+  }
+
+  @Test
+  void inTheErasedPositionsOfAFileThatIsAboutToBeRewritten() throws ReflectiveOperationException {
+    TestReplica.load(numbered(0, 100), replica);
+    replica.holdings.noteErased(new int[5], new long[] {3, 20, 30, 40, 77});
+    flip(replica.holdings.erased(), "positions", 2 * Long.SIZE);
+
+    assertThatThrownBy(replica::merge).hasMessageContaining("changed in memory");
+  }
+
+  private static void flip(Erased erased, String array, int bit)
+      throws ReflectiveOperationException {
+    Object inShard = ((Map<?, ?>) field(Erased.class, "byShard").get(erased)).get(0);
+    ((long[]) field(inShard.getClass(), array).get(inShard))[bit / Long.SIZE] ^= 1L << bit;
   }
 }

@@ -75,4 +75,17 @@ class ErasingTest {
         .filter(name -> new String(replica.disk.bytesOf(name), ISO_8859_1).contains(SECRET))
         .toList();
   }
+
+  @Test
+  void aCopyFitsABlockThoughItsTombstonesAreLongerThanTheirStrings() {
+    Reference reference = new Reference(1, 64, 1);
+    TestReplica replica = new TestReplica(reference, 1);
+    List<String> shortOnes = IntStream.range(0, STRINGS).mapToObj(Integer::toString).toList();
+    Stream<String> longOnes = IntStream.range(0, 100).mapToObj(i -> i + "x".repeat(30_000));
+    TestReplica.load(Stream.concat(shortOnes.stream(), longOnes).toList(), replica);
+    replica.holdings.noteErased(
+        new int[STRINGS], shortOnes.stream().mapToLong(reference.codes::get).toArray());
+
+    assertThat(new TestReplica(reference, 2).repairFrom(replica)).isTrue();
+  }
 }

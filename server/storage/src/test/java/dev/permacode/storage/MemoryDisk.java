@@ -38,6 +38,8 @@ final class MemoryDisk implements Disk {
   Consumer<byte[]> beforeCaching = _ -> {};
 
   Runnable afterRename = () -> {};
+  Runnable afterSync = () -> {};
+  Runnable beforeRead = () -> {};
 
   /** Some tests' files fit its cache, and some don't. */
   MemoryDisk() {
@@ -169,6 +171,7 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void read(long position, byte[] into, int offset, int length) {
+      beforeRead.run();
       if (closed) {
         throw PermacodeException.unavailable("The file is closed.");
       } else if (position + length > content.size) {
@@ -191,7 +194,9 @@ final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void sync() {}
+    public void sync() {
+      afterSync.run();
+    }
 
     @Override
     public void close() {

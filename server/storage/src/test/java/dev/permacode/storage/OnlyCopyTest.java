@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import static dev.permacode.storage.Reference.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
@@ -223,5 +224,23 @@ class OnlyCopyTest {
     replica.tidy();
 
     assertThat(replica.holdings.bytes()).isLessThan(before * 2 / 3);
+  }
+
+  @Test
+  void aMergeWhoseDirectoryIsSpoiltOnWritingReplacesNothing() {
+    loadVersions(0, 7);
+    TestReplica.load(numbered(700, 800), replica);
+    replica.disk.afterSync =
+        () -> {
+          String merged = replica.files(StoredFile.UNFINISHED).getFirst();
+          replica.disk.flip(merged, 8L * (replica.disk.bytesOf(merged).length - 30));
+        };
+
+    assertThatThrownBy(replica::merge).hasMessageContaining("damaged directory");
+
+    replica.disk.afterSync = () -> {};
+    replica.sweep();
+    replica.restart();
+    replica.assertAnswers(reference.head());
   }
 }

@@ -1,9 +1,5 @@
 package dev.permacode.simulator;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.permacode.core.strings.Strings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.backup.Backup;
@@ -12,30 +8,32 @@ import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.Permacode;
-import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.world.MemoryLocation;
 import dev.permacode.store.Location;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup succeeds only if its folder durably has the version that it names. */
 class BackupFolderTest extends ScriptedCluster {
-  private static final BiConsumer<String, String> NOTHING = (_, _) -> {};
-
   private final MemoryLocation folder = new MemoryLocation();
   private SortedMap<String, byte[]> durable = new TreeMap<>();
 
   /** Hears each operation and its file, once it is done. */
-  private BiConsumer<String, String> after = NOTHING;
+  private BiConsumer<String, String> after = (_, _) -> {};
 
   BackupFolderTest() {
     super(new Scene(1, 3, 2, 1 << 30));
@@ -86,7 +84,7 @@ class BackupFolderTest extends ScriptedCluster {
           }
         };
     failure(Kind.UNAVAILABLE, this::backUp);
-    after = NOTHING;
+    after = (_, _) -> {};
   }
 
   @Test
@@ -126,7 +124,7 @@ class BackupFolderTest extends ScriptedCluster {
             client -> {
               after =
                   (_, _) -> {
-                    after = NOTHING;
+                    after = (_, _) -> {};
                     backUp(client);
                     eraseTheFirst(client);
                     backUp(client);

@@ -7,6 +7,7 @@ import dev.permacode.backup.BackupRun;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
@@ -21,8 +22,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A disk spoils the copies that a repair, a move or a restore writes to it. */
 class SpoiltCopyTest extends ScriptedCluster {
@@ -37,9 +41,19 @@ class SpoiltCopyTest extends ScriptedCluster {
     final List<Integer> packsHeld = new ArrayList<>();
     final Host host;
     private final Damage.Shape shape;
+    private final String moment;
     private int left;
 
+    /** As soon as it can: the device has nothing to spoil until after the sync. */
     BadDisk(Host host, Damage.Shape shape, int files) {
+      this(host, shape, shape == Damage.Shape.BIT_FLIPS ? "sync" : "open|rename", files);
+    }
+
+    /**
+     * The moment is a pattern for the operation on the unfinished file that the damage precedes.
+     */
+    BadDisk(Host host, Damage.Shape shape, String moment, int files) {
+      this.moment = moment;
       this.host = host;
       this.shape = shape;
       left = files;
@@ -52,11 +66,10 @@ class SpoiltCopyTest extends ScriptedCluster {
 
     @Override
     public void disk(SimProcess process, String operation, String file) {
-      // The device has nothing to spoil until after the sync.
-      String moment = shape == Damage.Shape.BIT_FLIPS ? "sync" : "rename";
       if (process.equals(host.process())
-          && operation.equals(moment)
-          && file.contains(StoredFile.SUFFIX)
+          && operation.matches(moment)
+          && file.contains(StoredFile.SUFFIX + StoredFile.UNFINISHED)
+          && spoilt.stream().noneMatch(file::startsWith)
           && left > 0) {
         left--;
         spoilt.add(file.substring(0, file.indexOf(StoredFile.UNFINISHED)));
@@ -104,17 +117,47 @@ class SpoiltCopyTest extends ScriptedCluster {
 
   @Test
   void aDrainedNodeKeepsTheLastGoodCopyUntilItsSuccessorHasOne() {
-    drainOntoBadDisks(Damage.Shape.BIT_FLIPS);
+    drainOnto(host -> new BadDisk(host, Damage.Shape.BIT_FLIPS, Integer.MAX_VALUE), true);
   }
 
   @Test
   void itDoesSoThoughACacheHidesTheDamage() {
-    drainOntoBadDisks(Damage.Shape.BIT_FLIPS_ON_THE_DEVICE);
+    drainOnto(
+        host -> new BadDisk(host, Damage.Shape.BIT_FLIPS_ON_THE_DEVICE, Integer.MAX_VALUE), true);
   }
 
-  private void drainOntoBadDisks(Damage.Shape shape) {
+  @Test
+  void itKeepsItsFileIfTheCopyRotsJustAfterItWasReadBack() {
+    drainOnto(
+        host ->
+            new BadDisk(host, Damage.Shape.BIT_FLIPS_ON_THE_DEVICE, "rename", Integer.MAX_VALUE),
+        false);
+  }
+
+  @Test
+  void aLoadWithOneReplicaIsNotConfirmedOnASpoiltCopy() {
+    recreateWithOneReplica();
+    List<BadDisk> disks =
+        cluster.hosts().stream()
+            .map(host -> new BadDisk(host, Damage.Shape.BIT_FLIPS_ON_THE_DEVICE, 1))
+            .toList();
+
+    long[] codes = loadRows();
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+
+    assertThat(disks).anyMatch(disk -> !disk.spoilt.isEmpty());
+    assertWhole(codes);
+  }
+
+  private void recreateWithOneReplica() {
     call(it -> it.drop(IDS));
     call(it -> it.create(IDS, DictionaryOptions.defaults().withShards(1).withReplicas(1)));
+  }
+
+  private void drainOnto(Function<Host, BadDisk> badDisk, boolean keepsItsReplica) {
+    recreateWithOneReplica();
     long[] codes = loadRows();
     Host leaving =
         cluster.hosts().stream()
@@ -125,10 +168,7 @@ class SpoiltCopyTest extends ScriptedCluster {
     cluster.addHost();
     scene.world.runFor(A_WHILE);
     List<BadDisk> others =
-        cluster.hosts().stream()
-            .filter(host -> !host.equals(leaving))
-            .map(host -> new BadDisk(host, shape, Integer.MAX_VALUE))
-            .toList();
+        cluster.hosts().stream().filter(host -> !host.equals(leaving)).map(badDisk).toList();
 
     call(
         it -> {
@@ -139,23 +179,28 @@ class SpoiltCopyTest extends ScriptedCluster {
 
     assertThat(others).anyMatch(disk -> !disk.spoilt.isEmpty());
     assertThat(leaving.drive().packs()).isEqualTo(good);
+    if (keepsItsReplica) {
+      assertThat(call(Permacode::status).nodes())
+          .anyMatch(
+              node -> node.address().equals(leaving.address().toString()) && node.replicas() == 1);
+    }
 
     others.forEach(BadDisk::mend);
     assertThat(scene.world.runUntil(() -> leaving.drive().packs().isEmpty(), Scene.LIMIT)).isTrue();
+    leaving.retire();
     assertWhole(codes);
   }
 
-  @Test
-  void aRestoresOnlyGoodCopyReplacesTheOthers() {
+  @ParameterizedTest
+  @EnumSource(names = {"BIT_FLIPS", "BIT_FLIPS_ON_THE_DEVICE"})
+  void aRestoresOnlyGoodCopyReplacesTheOthers(Damage.Shape shape) {
     long[] codes = loadRows();
     MemoryLocation backup = new MemoryLocation();
     call(it -> BackupRun.backUp(it, IDS, backup, Watcher.NONE));
     call(it -> it.drop(IDS));
     scene.world.runFor(A_WHILE);
     List<BadDisk> disks =
-        List.of(
-            new BadDisk(scene.host(0), Damage.Shape.BIT_FLIPS, SPOILT),
-            new BadDisk(scene.host(1), Damage.Shape.BIT_FLIPS_ON_THE_DEVICE, 1));
+        List.of(new BadDisk(scene.host(0), shape, SPOILT), new BadDisk(scene.host(1), shape, 1));
 
     call(
         it ->

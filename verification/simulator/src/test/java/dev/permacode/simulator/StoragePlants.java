@@ -92,16 +92,16 @@ final class StoragePlants {
               "a merged file that spans the fork is let go",
               new Edit("storage.PackHoldings", "discard(isKnown);", "discard(header -> true);")),
           new Plant(
-              "a repaired file waits a day for its first reading",
-              "test SpoiltCopyTest theyAreFoundAtOnceAndDoNotPileUp",
-              new Edit("storage.PackFile", "leftUnread = true;", "")),
+              "R8 a copy counts before it is read back",
+              "test SpoiltCopyTest itDoesSoThoughACacheHidesTheDamage",
+              new Edit("storage.RepairFile", "pack.sealChecked()", "pack.seal()")),
           new Plant(
-              "a disk that spoils copies fills up with them",
-              "test SpoiltCopyTest theyAreFoundAtOnceAndDoNotPileUp",
-              new Edit("storage.RepairFile", "holdings.hasDamage()", "false")),
+              "a load's only copy counts before it is read back",
+              "test SpoiltCopyTest aLoadWithOneReplicaIsNotConfirmedOnASpoiltCopy",
+              new Edit("storage.StagingFile", "pack.sealChecked()", "pack.seal()")),
           new Plant(
               "R8 a drained node takes its successor's word for a copy that nobody has read",
-              "test SpoiltCopyTest itDoesSoThoughACacheHidesTheDamage",
+              "test SpoiltCopyTest itKeepsItsFileIfTheCopyRotsJustAfterItWasReadBack",
               new Edit("server.replica.Departures", "others.hasOnDisk(node, shard)", "true")),
           new Plant(
               "R8 an old pulse lets an unreadable file go",

@@ -178,7 +178,7 @@ public final class Verifier {
       } catch (PermacodeException e) {
         if (e.kind() == PermacodeException.Kind.DENIED) {
           throw e;
-        } else if (catchUp.passed() && givenUp.add(node)) {
+        } else if (catchUp.passed() && givenUp.add(node) && !hasLeft(node)) {
           problems.add(nameOf(node) + " could not be checked. " + e.getMessage());
         }
         shardMap.refreshSoon();
@@ -186,6 +186,11 @@ public final class Verifier {
       }
     }
     return Optional.empty();
+  }
+
+  /** One with no shards is checked only while it is up, which the leader learns a little late. */
+  private boolean hasLeft(int node) {
+    return shardMap.layout().shardsOf(node).length == 0 && !runningNodes().contains(node);
   }
 
   private String nameOf(int node) {

@@ -1,7 +1,5 @@
 package dev.permacode.pipeline.worker;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import dev.permacode.backup.Batches;
 import dev.permacode.backup.Carrier;
 import dev.permacode.backup.LocalCarrier;
@@ -19,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Has the cluster's workers move a backup's strings, so that none passes through the command. */
@@ -87,7 +87,8 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
           additions.stream()
               .collect(Collectors.partitioningBy(it -> jsonBytes(it) <= MOST_REQUEST_BYTES));
       List<Addition> fitting = byFit.getOrDefault(true, List.of());
-      int shardsEach = Math.max(1, Math.ceilDiv(fitting.size(), SHARES_PER_WORKER * team.members.size()));
+      int shardsEach =
+          Math.max(1, Math.ceilDiv(fitting.size(), SHARES_PER_WORKER * team.members.size()));
       List<List<Addition>> shares =
           fitting.stream()
               .gather(Gatherers.windowFixed(shardsEach))

@@ -203,9 +203,7 @@ public final class Facts {
         catalog.read(dictionary, log -> List.copyOf(log.erasures.tailSet(request.after(), false)));
     IntStream.Builder shards = IntStream.builder();
     LongStream.Builder positions = LongStream.builder();
-    for (int next = 0, bytes = 0;
-        next < versions.size() && versions.get(next) <= through;
-        next++) {
+    for (int next = 0, bytes = 0; next < versions.size() && versions.get(next) <= through; next++) {
       VersionRecord record = record(dictionary, versions.get(next));
       ErasedPlaces places = record.erased().orElseThrow();
       for (int i = 0; i < places.shards().length; i++) {

@@ -81,11 +81,6 @@ final class CheckLog {
     return Math.max(NEVER + 1, now - period.toMillis());
   }
 
-  /** Makes a file due, unless it has been checked by itself. */
-  synchronized void askForFirstCheck(String name) {
-    checked.putIfAbsent(name, NEVER);
-  }
-
   synchronized void noteChecked(String name, Instant began) {
     checked.put(name, began.toEpochMilli());
   }

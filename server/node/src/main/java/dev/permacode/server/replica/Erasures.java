@@ -5,11 +5,14 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.storage.Erased;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
+import java.lang.System.Logger.Level;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +22,8 @@ import java.util.stream.Stream;
  * record, so no shard serves, is repaired or reaches an erasure without them.
  */
 final class Erasures {
+  private static final System.Logger LOG = System.getLogger(Erasures.class.getName());
+
   private final Machine machine;
   private final Holdings holdings;
   private final Consumer<Lineage> history;
@@ -38,9 +43,15 @@ final class Erasures {
 
   void learnThrough(long version) {
     if (version > known.version
+        || holdings.erased().hasChanged()
         || (known.version > 0 && !placed().allMatch(known.shards::contains))) {
       fetching.run(() -> fetch(Math.max(version, known.version)));
     }
+  }
+
+  /** Mends the list if it has changed, or lacks a shard that has come since. */
+  void renew() {
+    learnThrough(0);
   }
 
   private Stream<Integer> placed() {
@@ -56,16 +67,28 @@ final class Erasures {
       IntStream.range(0, holdings.spec().shards()).forEach(shards::add);
     }
     int[] numbers = shards.stream().mapToInt(shard -> shard).toArray();
-    for (long reached = shards.equals(known.shards) ? known.version : 0; reached < version; ) {
+    if (holdings.erased().hasChanged()) {
+      AtomicReference<Erased> all = new AtomicReference<>(Erased.NONE);
+      list(0, version, numbers, some -> all.set(all.get().plus(some.shards(), some.positions())));
+      holdings.replaceErased(all.get());
+      LOG.log(Level.WARNING, "The list of erased codes had changed. Test this machine's memory.");
+    } else {
+      long after = shards.equals(known.shards) ? known.version : 0;
+      list(after, version, numbers, some -> holdings.noteErased(some.shards(), some.positions()));
+    }
+    known = new Known(version, shards);
+  }
+
+  private void list(long after, long upTo, int[] shards, Consumer<Reply.Erased> pages) {
+    for (long reached = after; reached < upTo; ) {
       Reply.Erased some =
           machine
               .membership()
-              .ask(new CatalogRequest.ListErased(holdings.spec().id(), reached, version, numbers));
+              .ask(new CatalogRequest.ListErased(holdings.spec().id(), reached, upTo, shards));
       history.accept(some.lineage());
-      holdings.noteErased(some.shards(), some.positions());
+      pages.accept(some);
       reached = some.lineage().head().version();
     }
-    known = new Known(version, shards);
   }
 
   /** See {@link NodeRequest.CheckErased}. */

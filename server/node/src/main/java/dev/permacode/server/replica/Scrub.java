@@ -85,10 +85,6 @@ final class Scrub {
             .toList(),
         item -> item.check().apply(Scrub::atFullSpeed).ifPresent(this::report));
     due.forEach(log::noteIndexes);
-    due.stream()
-        .flatMap(each -> each.files().stream())
-        .filter(StoredFile::wasLeftUnread)
-        .forEach(file -> log.askForFirstCheck(file.name()));
     log.save(
         holdings()
             .flatMap(each -> each.files().stream())

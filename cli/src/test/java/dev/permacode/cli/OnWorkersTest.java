@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
@@ -378,5 +379,28 @@ final class OnWorkersTest extends Workbench {
     assertThat(run("load", load, 2).json().get("replayed").asBoolean()).isTrue();
     run("decode", "lake/out/hour", "--out", "values").succeeded();
     assertThat(lines("values/0.txt")).isEqualTo(lines("lake/a/in/0.txt"));
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = "PERMACODE_PYTHON", matches = ".+")
+  void aLoadOfAParquetFileThatWorkersShareCanBeRunAgain() throws Exception {
+    List<Running> both = workers.start(2, "--root", "lake");
+    String script =
+        """
+        import pyarrow as pa, pyarrow.parquet as pq
+        users = ["user-%dx" % (i % 20000) for i in range(400000)]
+        pq.write_table(pa.table({"user": users}), "lake/a.parquet", row_group_size=200000)
+        """;
+    cli.launchedBy(System.getenv("PERMACODE_PYTHON")).run("-c", script).succeeded();
+    List<String> load = List.of("lake/a.parquet", "--on-workers", "--id", "hour", "--json");
+    run("load", load).succeeded();
+    assertThat(batchesOf(both.get(0)) + batchesOf(both.get(1))).isGreaterThan(1);
+
+    for (int rerun = 0; rerun < 2; rerun++) {
+      assertThat(run("load", load, "--out", "lake/out").json().get("rows").asLong())
+          .isEqualTo(400_000);
+    }
+    // It checks each row's code against its value.
+    run("mark", "lake/out", "--column", "user", "--out", "marked").succeeded();
   }
 }

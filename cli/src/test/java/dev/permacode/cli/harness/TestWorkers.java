@@ -21,9 +21,14 @@ public final class TestWorkers implements AutoCloseable {
 
   /** Returns once the cluster lists them. */
   public List<Running> start(int count, Object... options) throws Exception {
+    return startFrom(cli, count, options);
+  }
+
+  /** The same, with another folder or environment. */
+  public List<Running> startFrom(Cli shell, int count, Object... options) throws Exception {
     List<Running> workers = new ArrayList<>();
     while (workers.size() < count) {
-      workers.add(cli.start("worker", "--memory", "512m", List.of(options)));
+      workers.add(shell.start("worker", "--memory", "512m", List.of(options)));
     }
     started.addAll(workers);
     for (Running worker : workers) {

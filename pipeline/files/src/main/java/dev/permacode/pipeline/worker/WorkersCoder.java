@@ -165,7 +165,8 @@ final class WorkersCoder implements Coder {
         Set<Receipt> wanted = Set.copyOf(astray);
         Parallel.Pending<Crew> delivery =
             () -> {
-              WorkersCoder.this.deliver(number -> wanted.contains(ofBatches.get(number)));
+              WorkersCoder.this.deliver(
+                  number -> isRead(number) && wanted.contains(ofBatches.get(number)));
               return this;
             };
         var _ = delivery.getUnchecked();

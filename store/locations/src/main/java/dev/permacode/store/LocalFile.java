@@ -10,9 +10,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public record LocalFile(Path path, Path spelling) implements Location {
   /** How the name of a file starts while it is being created. */
   public static final String TEMPORARY = ".permacode-";
 
+  private static final int MOST_LISTINGS = 3;
   private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, Instant.EPOCH);
 
   public LocalFile(Path path) {
@@ -120,8 +122,26 @@ public record LocalFile(Path path, Path spelling) implements Location {
     }
   }
 
+  /** An entry that goes before it is asked about may have been renamed, so it lists again. */
   @Override
   public SortedMap<String, Status> list(String prefix) throws IOException {
+    for (int listings = 1; ; listings++) {
+      List<LocalFile> entries = entries(prefix);
+      SortedMap<String, Status> byName = new TreeMap<>();
+      ManyFiles.ask(entries, LocalFile::status)
+          .forEach((entry, status) -> byName.put(entry.name(), status));
+      if (byName.size() == entries.size() || listings == MOST_LISTINGS) {
+        return byName;
+      }
+    }
+  }
+
+  @Override
+  public Set<String> names() throws IOException {
+    return entries("").stream().map(LocalFile::name).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private List<LocalFile> entries(String prefix) throws IOException {
     List<LocalFile> entries = new ArrayList<>();
     // Taking each path apart would cost more than listing it.
     String start = prefix.isEmpty() ? "" : path.resolve(prefix).toString();
@@ -130,22 +150,10 @@ public record LocalFile(Path path, Path spelling) implements Location {
       paths.forEach(each -> entries.add(new LocalFile(each)));
     } catch (NoSuchFileException absent) {
       // So it has no entries.
+    } catch (DirectoryIteratorException e) {
+      throw Objects.requireNonNull(e.getCause());
     }
-    SortedMap<String, Status> byName = new TreeMap<>();
-    ManyFiles.ask(entries, LocalFile::status)
-        .forEach((entry, status) -> byName.put(entry.name(), status));
-    return byName;
-  }
-
-  @Override
-  public Set<String> names() throws IOException {
-    Set<String> names = new TreeSet<>();
-    try (DirectoryStream<Path> paths = Files.newDirectoryStream(path)) {
-      paths.forEach(each -> names.add(each.getFileName().toString()));
-    } catch (NoSuchFileException absent) {
-      // So it has no entries.
-    }
-    return names;
+    return entries;
   }
 
   @Override
@@ -169,14 +177,14 @@ public record LocalFile(Path path, Path spelling) implements Location {
     Path file = Files.createFile(path.resolve(temporaryName()));
     Path second = path.resolve(temporaryName());
     try {
-      return link(second, file);
+      return HardLinks.make(second, file, Files::createLink);
     } finally {
       Files.deleteIfExists(second);
       Files.delete(file);
     }
   }
 
-  private static String temporaryName() {
+  static String temporaryName() {
     return TEMPORARY + UUID.randomUUID();
   }
 
@@ -199,7 +207,7 @@ public record LocalFile(Path path, Path spelling) implements Location {
       Path whole = path.resolveSibling(temporaryName());
       write(whole, audience, true, out -> out.write(bytes));
       try {
-        if (!link(path, whole)) {
+        if (!HardLinks.make(path, whole, Files::createLink)) {
           Files.move(whole, path);
         }
       } finally {
@@ -246,18 +254,6 @@ public record LocalFile(Path path, Path spelling) implements Location {
   @Override
   public void discard() throws IOException {
     delete();
-  }
-
-  /** Unlike a rename, it leaves it to the server to say whether the name is free. */
-  private static boolean link(Path name, Path existing) throws IOException {
-    try {
-      Files.createLink(name, existing);
-      return true;
-    } catch (FileAlreadyExistsException | NoSuchFileException refused) {
-      throw refused;
-    } catch (FileSystemException unsupported) {
-      return false;
-    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.permacode.store.s3;
 
+import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
+
 import dev.permacode.store.FileReplacedException;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location.Kind;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -29,15 +32,18 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+import software.amazon.awssdk.utils.FunctionalUtils;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The requests that are made of one bucket. Each may reach the store more than once. */
 final class Bucket {
   static final Status FOLDER = new Status(Kind.FOLDER, 0, Instant.EPOCH);
 
   private static final int PAGE_KEYS = 1000;
-  private static final int NOT_FOUND = 404;
+  private static final Set<String> ABSENT = Set.of("NoSuchKey", "NoSuchUpload");
   private static final int PRECONDITION_FAILED = 412;
   private static final int NO_SUCH_RANGE = 416;
   private static final int PROBES = 3;
@@ -73,8 +79,9 @@ final class Bucket {
     }
   }
 
+  /** A balancer answers 404 too, while it has no store behind it. */
   private static boolean isAbsent(S3Exception e) {
-    return e.statusCode() == NOT_FOUND && !Requests.codeOf(e).equals("NoSuchBucket");
+    return ABSENT.contains(Requests.codeOf(e));
   }
 
   /** A listing and a request for one object disagree on its time, so only the ETag is kept. */
@@ -83,8 +90,17 @@ final class Bucket {
   }
 
   @Nullable Status head(String key) throws IOException {
-    var found = send(key, Bucket::isAbsent, s3 -> s3.headObject(it -> it.bucket(name).key(key)));
-    return found == null ? null : file(found.contentLength(), found.eTag());
+    try {
+      var found = requests.send(urlOf(key), s3 -> s3.headObject(it -> it.bucket(name).key(key)));
+      return file(found.contentLength(), found.eTag());
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() != NOT_FOUND) {
+        throw e;
+      }
+      // This answer has no body. Unless its id shows that it is the store's, a GET must say.
+      Slice first = refusal.requestId() == null ? getFirst(key, 1) : null;
+      return first == null ? null : first.object;
+    }
   }
 
   /** The first key that starts so, if there is one. */
@@ -189,7 +205,7 @@ final class Bucket {
 
   void put(String key, byte[] bytes) throws IOException {
     requests.send(
-        urlOf(key), s3 -> s3.putObject(it -> it.bucket(name).key(key), body(bytes, bytes.length)));
+        urlOf(key), s3 -> s3.putObject(putOf(key, bytes).build(), body(bytes, bytes.length)));
   }
 
   /** False if there is such an object. */
@@ -254,9 +270,18 @@ final class Bucket {
             key,
             e -> e.statusCode() == PRECONDITION_FAILED,
             s3 ->
-                s3.putObject(
-                    it -> it.bucket(name).key(key).ifNoneMatch("*"), body(bytes, bytes.length)))
+                s3.putObject(putOf(key, bytes).ifNoneMatch("*").build(), body(bytes, bytes.length)))
         != null;
+  }
+
+  private PutObjectRequest.Builder putOf(String key, byte[] bytes) {
+    return PutObjectRequest.builder().bucket(name).key(key).contentMD5(md5(bytes, bytes.length));
+  }
+
+  /** A bucket with Object Lock takes no write without it. */
+  private static String md5(byte[] bytes, int length) {
+    return FunctionalUtils.invokeSafely(
+        () -> Md5Utils.md5AsBase64(new ByteArrayInputStream(bytes, 0, length)));
   }
 
   /** The SDK's own ways copy the bytes. */
@@ -280,7 +305,13 @@ final class Bucket {
   @Nullable String putPart(String key, String upload, int part, byte[] bytes, int length)
       throws IOException {
     UploadPartRequest request =
-        UploadPartRequest.builder().bucket(name).key(key).uploadId(upload).partNumber(part).build();
+        UploadPartRequest.builder()
+            .bucket(name)
+            .key(key)
+            .uploadId(upload)
+            .partNumber(part)
+            .contentMD5(md5(bytes, length))
+            .build();
     try {
       return requests.send(urlOf(key), s3 -> s3.uploadPart(request, body(bytes, length))).eTag();
     } catch (FileSystemException e) {
@@ -313,10 +344,7 @@ final class Bucket {
             .uploadId(upload)
             .multipartUpload(all -> all.parts(parts))
             .build();
-    send(
-        key,
-        e -> isAbsent(e) || Requests.codeOf(e).equals("NoSuchUpload"),
-        s3 -> s3.completeMultipartUpload(request));
+    send(key, Bucket::isAbsent, s3 -> s3.completeMultipartUpload(request));
   }
 
   void abortUpload(String key, String upload) throws IOException {

@@ -17,7 +17,6 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -52,10 +51,11 @@ final class Requests {
       return request.apply(client());
     } catch (AbortedException e) {
       throw new InterruptedIOException("Interrupted");
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
+      // Not only the SDK's own: a provider of keys throws what it likes.
       FileSystemException failure =
           e instanceof S3Exception refusal && isDenial(refusal)
-              ? new AccessDeniedException(subject.toString())
+              ? new AccessDeniedException(subject.toString(), null, whyDenied(refusal))
               : new FileSystemException(subject.toString(), null, reason(e));
       failure.initCause(e);
       throw failure;
@@ -67,13 +67,23 @@ final class Requests {
     return e.statusCode() == 403 && Set.of("", "AccessDenied").contains(codeOf(e));
   }
 
+  /** The missing right may be another service's, such as that to a key in KMS. */
+  private static @Nullable String whyDenied(S3Exception e) {
+    return codeOf(e).isEmpty() || wordsOf(e).equals("Access Denied") ? null : wordsOf(e);
+  }
+
+  private static String wordsOf(RuntimeException failure) {
+    String words = failure instanceof SdkException e ? e.rawMessage() : failure.getMessage();
+    return String.valueOf(words).replaceFirst("\\.$", "");
+  }
+
   /** Empty if the answer had no body. */
   static String codeOf(S3Exception e) {
     return e.awsErrorDetails() == null ? "" : Objects.toString(e.awsErrorDetails().errorCode(), "");
   }
 
-  private static String reason(SdkException failure) {
-    String said = String.valueOf(failure.rawMessage()).replaceFirst("\\.$", "");
+  private static String reason(RuntimeException failure) {
+    String said = wordsOf(failure);
     if (failure instanceof S3Exception e && e.awsErrorDetails() != null) {
       var region = e.awsErrorDetails().sdkHttpResponse().firstMatchingHeader("x-amz-bucket-region");
       return switch (codeOf(e)) {
@@ -91,6 +101,8 @@ final class Requests {
       return "no region is set. Set AWS_REGION, to us-east-1 if the store has none";
     } else if (said.startsWith("Unable to load credentials")) {
       return "no keys were found. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
+    } else if (!(failure instanceof SdkException)) {
+      return "no request could be made (%s). Check the AWS settings".formatted(said);
     }
     return "no answer came from the store (%s). Check the network, and AWS_ENDPOINT_URL"
         .formatted(said);
@@ -103,7 +115,7 @@ final class Requests {
       client =
           settings
               .get()
-              .httpClientBuilder(UrlConnectionHttpClient.builder())
+              .httpClientBuilder(new Connections.Builder())
               .endpointProvider(bucketInPathAtOwnEndpoints())
               // Older compatible stores refuse the SDK's trailing checksums, and its chunks.
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

@@ -119,6 +119,9 @@ final class S3Location implements Location {
     try {
       return hasKeysBelow.await() ? alsoFolder(file) : file;
     } catch (AccessDeniedException mayNotList) {
+      if (file == null) {
+        throw mayNotList;
+      }
       return file;
     }
   }

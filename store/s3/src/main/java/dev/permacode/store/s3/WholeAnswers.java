@@ -1,5 +1,8 @@
 package dev.permacode.store.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -9,6 +12,8 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -21,11 +26,30 @@ import software.amazon.awssdk.services.s3.model.UploadPartResponse;
  * connection that closes within the headers, or before the body, for a success.
  */
 final class WholeAnswers implements ExecutionInterceptor {
+  private static final int LONGEST_ERROR_BYTES = 64 << 10;
+
   /** The SDK's parser peeks at a body's first byte, and lets a failure there escape its retries. */
   @Override
   public Optional<InputStream> modifyHttpResponseContent(
       Context.ModifyHttpResponse context, ExecutionAttributes ignored) {
+    if (context.httpResponse().statusCode() == HttpStatusCode.NOT_FOUND
+        && context.httpRequest().method() != SdkHttpMethod.HEAD) {
+      return Optional.of(ofTheStore(context.responseBody().orElse(InputStream.nullInputStream())));
+    }
     return context.responseBody().map(WholeAnswers::peekedAt);
+  }
+
+  /** The store's own 404 says what is missing, and a balancer's does not. */
+  private static InputStream ofTheStore(InputStream notFound) {
+    try (notFound) {
+      byte[] body = notFound.readNBytes(LONGEST_ERROR_BYTES);
+      if (!new String(body, ISO_8859_1).contains("</Error>")) {
+        throw RetryableException.create("A 404 came that is not in S3's form");
+      }
+      return new ByteArrayInputStream(body);
+    } catch (IOException e) {
+      throw cutShort();
+    }
   }
 
   private static InputStream peekedAt(InputStream body) {

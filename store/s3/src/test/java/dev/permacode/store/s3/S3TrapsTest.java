@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Where S3, or the way to it, is unlike a folder. */
@@ -335,6 +336,80 @@ final class S3TrapsTest {
     assertThatThrownBy(elsewhere::open).hasMessageContaining("no such bucket");
     proxy.follow(_ -> HttpProxy.error(400, "ExpiredToken"));
     assertThatThrownBy(top::names).hasMessageContaining("refuses these keys (ExpiredToken)");
+  }
+
+  @Test
+  void aBalancers404IsNotAbsence() throws Exception {
+    Rule balancer = _ -> HttpProxy.answer(404, "404 page not found");
+    fail(2, COMPLETION, balancer);
+    write(new byte[] {1});
+    fail(2, "GET .*", balancer);
+    assertHas(new byte[] {1});
+    Location.Status seen = file.status();
+    fail(2, "HEAD .*", _ -> HttpProxy.answer(404, ""));
+    assertThat(file.status()).isNotNull().isEqualTo(seen);
+
+    proxy.follow(balancer);
+    assertThatThrownBy(file::delete).hasMessageContaining("404");
+    fail(2, "DELETE .*", balancer);
+    file.delete();
+    assertThat(file.status()).isNull();
+    fail(2, "HEAD .*", _ -> HttpProxy.answer(404, ""));
+    assertThat(file.status()).isNull();
+  }
+
+  @Test
+  void anyRequestOutlivesACutStatusLine() throws Exception {
+    for (String method : List.of("HEAD", "GET", "PUT", "POST", "DELETE")) {
+      AtomicInteger length = new AtomicInteger(6);
+      fail(3, method + " .*", request -> Arrays.copyOf(request.forward(), length.addAndGet(2)));
+      assertThat(file.status()).isNull();
+      write(new byte[] {1});
+      assertHas(new byte[] {1});
+      file.delete();
+    }
+  }
+
+  @Test
+  void keysThatCannotBeRenewedFailAsTheStoreWould() {
+    AwsCredentialsProvider failing =
+        () -> {
+          throw new IllegalStateException("Failed to refresh");
+        };
+    S3Store store =
+        new S3Store(
+            () ->
+                S3Client.builder().endpointOverride(proxy.endpoint()).credentialsProvider(failing));
+    assertThatThrownBy(store.at("s3://" + bucket)::names)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("Failed to refresh");
+  }
+
+  @Test
+  void aFolderThatMayNotBeListedIsNotAbsent() throws Exception {
+    put("in/a.csv");
+    fail(9, "GET .*", _ -> HttpProxy.error(403, "AccessDenied"));
+    assertThatThrownBy(top.resolve("in")::isFolder).isInstanceOf(AccessDeniedException.class);
+  }
+
+  @Test
+  void aDenialKeepsTheStoresReason() {
+    proxy.follow(_ -> HttpProxy.error(403, "AccessDenied"));
+    assertThatThrownBy(top::names)
+        .isInstanceOf(AccessDeniedException.class)
+        .hasMessageContaining("Made up");
+  }
+
+  @Test
+  void everyWriteHasTheDigestThatObjectLockAsksFor() throws Exception {
+    proxy.follow(
+        request ->
+            request.line().startsWith("PUT") && !request.head().matches("(?is).*content-md5:.*")
+                ? HttpProxy.error(400, "InvalidRequest")
+                : request.forward());
+    assertThat(file.create(EVERYONE, new byte[1])).isTrue();
+    write(random(9 << 20, 1));
+    assertHas(random(9 << 20, 1));
   }
 
   /** The next so many requests that match follow that rule. */

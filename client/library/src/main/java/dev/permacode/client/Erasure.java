@@ -2,9 +2,11 @@ package dev.permacode.client;
 
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.LoadState;
@@ -12,8 +14,12 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /** A committed erasure. Nodes carry it out by themselves; this waits for them. */
 public final class Erasure {
@@ -22,6 +28,8 @@ public final class Erasure {
 
   /** A node that gives no answer for this long counts as not reached. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  private static final Duration PROBE_PATIENCE = Duration.ofSeconds(2);
 
   /** Beside loads, files are rewritten at a trickle. */
   private static final Duration PATIENCE_PER_BYTE = Duration.ofNanos(200);
@@ -75,51 +83,87 @@ public final class Erasure {
       return List.of();
     }
     try {
-      shardMap.refetch();
-      List<Member> members = shardMap.topology().members();
-      boolean[] reached = new boolean[members.size()];
-      shardMap
-          .context
-          .scheduler()
-          .parallel(reached.length, NODES_AT_ONCE, i -> reached[i] = await(members.get(i), gone));
-      return IntStream.range(0, reached.length)
-          .filter(i -> !reached[i])
-          .mapToObj(i -> members.get(i).address())
-          .toList();
+      Map<Integer, Address> unreached = new ConcurrentSkipListMap<>();
+      awaitAll(unreached, gone);
+      if (gone) {
+        // A node that was done early may since have copied from one that was not.
+        awaitAll(unreached, true);
+      }
+      return List.copyOf(unreached.values());
     } catch (PermacodeException e) {
       throw new PermacodeException(
-          PermacodeException.Kind.OUTCOME_UNKNOWN,
+          Kind.OUTCOME_UNKNOWN,
           "The erasure is committed, as version %d, but not finished. %s Run it again to wait for it."
               .formatted(version(), e.getMessage()),
           e);
     }
   }
 
+  private void awaitAll(Map<Integer, Address> unreached, boolean gone) {
+    shardMap.refetch();
+    List<Member> members = shardMap.topology().members();
+    shardMap
+        .context
+        .scheduler()
+        .parallel(
+            members.size(),
+            NODES_AT_ONCE,
+            i -> {
+              Member node = members.get(i);
+              if (!unreached.containsKey(node.id()) && !await(node, gone)) {
+                unreached.put(node.id(), node.address());
+              }
+            });
+  }
+
+  /** Returns false if the node is silent. */
   private boolean await(Member node, boolean gone) {
     Scheduler scheduler = shardMap.context.scheduler();
     Deadline silence = new Deadline(scheduler, node.draining() ? PAUSE : SILENCE);
     Deadline stuck = shardMap.context.newDeadline();
-    for (long bytesBefore = -1; !silence.passed(); scheduler.sleep(PAUSE)) {
-      Reply.Verified left;
-      try {
-        left =
-            shardMap
-                .call(node.id(), new NodeRequest.CheckErased(shardMap.spec.id(), version))
-                .await(SILENCE);
-      } catch (PermacodeException askedAgain) {
+    Set<Long> bytesSeen = new HashSet<>();
+    for (; !silence.passed(); scheduler.sleep(PAUSE)) {
+      Reply answer = ask(node);
+      String problem;
+      if (answer instanceof Reply.Verified left) {
+        if (!gone || left.problem().isEmpty()) {
+          return true;
+        } else if (bytesSeen.add(left.strings())) {
+          stuck.restart();
+          stuck.extend(PATIENCE_PER_BYTE.multipliedBy(left.strings()));
+        }
+        problem = left.problem();
+      } else if (answer instanceof Reply.Failure failure) {
+        problem = failure.message();
+      } else {
         continue;
       }
-      if (!gone || left.problem().isEmpty()) {
-        return true;
-      } else if (left.strings() != bytesBefore) {
-        bytesBefore = left.strings();
-        stuck.restart();
-        stuck.extend(PATIENCE_PER_BYTE.multipliedBy(bytesBefore));
-      } else if (stuck.passed()) {
-        throw PermacodeException.unavailable("Node " + node.address() + ": " + left.problem());
+
+      if (stuck.passed()) {
+        throw PermacodeException.unavailable("Node " + node.address() + ": " + problem);
       }
       silence = new Deadline(scheduler, SILENCE);
     }
     return false;
+  }
+
+  /** Null if this node gives no answer. An error is one, and so is a refusal to let us in. */
+  private @Nullable Reply ask(Member node) {
+    try {
+      Call<?> call =
+          shardMap.call(node.id(), new NodeRequest.CheckErased(shardMap.spec.id(), version));
+      if (!shardMap.context.scheduler().await(call.future(), SILENCE)) {
+        call.cancel();
+        shardMap.call(node.id(), new NodeRequest.Probe()).await(PROBE_PATIENCE);
+        return new Reply.Failure(
+            Kind.UNAVAILABLE, "It is running, but can't check its files in time.");
+      }
+      Reply reply = call.reply();
+      return reply instanceof Reply.Failure failure && failure.kind() == Kind.WRONG_NODE
+          ? null
+          : reply;
+    } catch (PermacodeException e) {
+      return e.kind() == Kind.UNAVAILABLE ? null : new Reply.Failure(e.kind(), e.getMessage());
+    }
   }
 }

@@ -154,8 +154,7 @@ public final class Compaction {
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
   public void run(Scheduler scheduler, LongConsumer pace) {
     LongConsumer beforeWork = inputs.size() < OVERDUE_FILES ? pace : _ -> {};
-    try (PackWriter pack =
-        new PackWriter(scheduler, holdings.cache(), holdings.spec(), Priority.UPKEEP)) {
+    try (PackWriter pack = holdings.newWriter(Priority.UPKEEP)) {
       scheduler.parallel(
           merges.size(),
           PackWriter.threads(scheduler),

@@ -109,6 +109,12 @@ public final class Erased {
     return in(shard).has(position);
   }
 
+  /** Whether any position above one and up to another is erased. */
+  public boolean hasAny(long after, long upTo) {
+    return byShard.values().stream()
+        .anyMatch(some -> some.countThrough(after) < some.countThrough(upTo));
+  }
+
   /** Whether a check has failed, so that the list must be fetched again. */
   public boolean hasChanged() {
     return byShard.values().stream().anyMatch(some -> some.hasChanged);

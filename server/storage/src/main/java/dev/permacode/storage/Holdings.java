@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -145,7 +146,8 @@ public interface Holdings extends AutoCloseable {
   void forgetRecent();
 
   /**
-   * The size of the files that may still have an erased string. With none, they are durably gone.
+   * The size of the files, finished or not, that may have an erased string. With none, they are
+   * durably gone.
    */
   OptionalLong bytesToErase();
 
@@ -168,8 +170,8 @@ public interface Holdings extends AutoCloseable {
 
   List<Integer> shardsInFiles();
 
-  /** Whether a file has the pages of an unfinished slab, which may be of any shard. */
-  boolean hasStrayPages();
+  /** The shards of which a file here, finished or not, may have strings. They only ever grow. */
+  Set<Integer> shardsEverHere();
 
   long bytes();
 

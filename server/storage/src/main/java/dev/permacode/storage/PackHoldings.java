@@ -45,6 +45,8 @@ final class PackHoldings implements Holdings {
   private final DepartedShards departed;
   private final SlabsByShard slabs;
 
+  private final OpenWriters writers = new OpenWriters();
+  private volatile Set<Integer> everHere = Set.of();
   private volatile Erased erased = Erased.NONE;
   private volatile RecentStrings recent;
   private boolean closed;
@@ -67,7 +69,7 @@ final class PackHoldings implements Holdings {
       List<String> names = disk.list();
       for (String name : names) {
         if (files.isOwn(name)) {
-          files.open(name).ifPresentOrElse(files::add, () -> noteUnreadable(name));
+          files.open(name).ifPresentOrElse(this::addFound, () -> noteUnreadable(name));
         }
       }
       List<Slab> found = files.slabs();
@@ -91,7 +93,7 @@ final class PackHoldings implements Holdings {
 
   private synchronized void takeInReadable(PackFile file) {
     if (files.forgetUnreadable(file.name())) {
-      files.add(file);
+      addFound(file);
       slabs.takeIn(file.slabs());
     } else {
       // It was given up while it was being opened.
@@ -130,6 +132,7 @@ final class PackHoldings implements Holdings {
 
   @Override
   public synchronized void place(int[] placed) {
+    noteHere(IntStream.of(placed));
     slabs.place(placed);
     indexes.noteChange();
   }
@@ -321,12 +324,16 @@ final class PackHoldings implements Holdings {
 
   @Override
   public StagingFile newStagingFile(StagingId id) {
-    return new StagingFile(this, new PackWriter(scheduler, cache, spec, Priority.LOAD), id);
+    return new StagingFile(this, newWriter(Priority.LOAD), id);
   }
 
   @Override
   public RepairFile newRepairFile() {
-    return new RepairFile(this, new PackWriter(scheduler, cache, spec, Priority.REPAIR));
+    return new RepairFile(this, newWriter(Priority.REPAIR));
+  }
+
+  PackWriter newWriter(Priority priority) {
+    return writers.add(new PackWriter(scheduler, cache, spec, priority));
   }
 
   @Override
@@ -344,6 +351,7 @@ final class PackHoldings implements Holdings {
   @Override
   public synchronized void replaceErased(Erased all) {
     erased = all;
+    writers.noteErasure();
     forgetRecent();
   }
 
@@ -371,13 +379,24 @@ final class PackHoldings implements Holdings {
 
   @Override
   public OptionalLong bytesToErase() {
+    // First, since a listing can miss a file that is being renamed.
+    OptionalLong unfinished = writers.bytesBegunBeforeErasure();
+    if (unfinished.isPresent()) {
+      return unfinished;
+    }
+
     // By the folder, which also has the files that can't be read, or have yet to be deleted.
+    Set<String> names = new HashSet<>(writers.begunSinceErasure());
+    List<String> listed = disk.list();
+    names.addAll(writers.begunSinceErasure());
     Set<PackFile> clean = new HashSet<>(files());
     clean.removeAll(erased.toRewrite(clean, shards()));
-    Set<String> names = clean.stream().map(PackFile::name).collect(Collectors.toSet());
+    clean.forEach(file -> names.add(file.name()));
     OptionalLong bytes =
-        disk.list().stream()
-            .filter(name -> files.isOwn(name) && !names.contains(name))
+        listed.stream()
+            .filter(
+                name ->
+                    files.isOwn(name.replace(StoredFile.UNFINISHED, "")) && !names.contains(name))
             .mapToLong(name -> disk.size(name).orElse(0))
             .reduce(Long::sum);
     if (bytes.isEmpty()) {
@@ -411,16 +430,30 @@ final class PackHoldings implements Holdings {
 
   @Override
   public List<Integer> shardsInFiles() {
-    return headers().map(SlabHeader::shard).distinct().toList();
+    return files().stream()
+        .flatMap(file -> file.slabs().stream())
+        .map(slab -> slab.header().shard())
+        .distinct()
+        .toList();
   }
 
   @Override
-  public boolean hasStrayPages() {
-    return files().stream().anyMatch(PackFile::hasStrayPages);
+  public Set<Integer> shardsEverHere() {
+    return everHere;
   }
 
-  private Stream<SlabHeader> headers() {
-    return files().stream().flatMap(file -> file.slabs().stream()).map(Slab::header);
+  private synchronized void noteHere(IntStream shards) {
+    everHere =
+        Stream.concat(everHere.stream(), shards.boxed()).collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** For a file from an earlier process. Its stray pages may be of any shard. */
+  private void addFound(PackFile file) {
+    noteHere(
+        file.hasStrayPages()
+            ? IntStream.range(0, spec.shards())
+            : file.slabs().stream().mapToInt(slab -> slab.header().shard()));
+    files.add(file);
   }
 
   @Override

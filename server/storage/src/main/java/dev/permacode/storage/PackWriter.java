@@ -28,7 +28,7 @@ final class PackWriter implements AutoCloseable {
   private final String name;
   private @Nullable Started started;
   private long size;
-  private boolean ended;
+  private volatile boolean ended;
 
   private record Started(Disk.File file, PackFile pack) {}
 
@@ -53,6 +53,15 @@ final class PackWriter implements AutoCloseable {
     return size;
   }
 
+  String unfinishedName() {
+    return name + StoredFile.UNFINISHED;
+  }
+
+  /** Whether the file has its final name, or never will. */
+  boolean hasEnded() {
+    return ended;
+  }
+
   long newSalt() {
     return scheduler.randomLong();
   }
@@ -62,7 +71,7 @@ final class PackWriter implements AutoCloseable {
       throw PermacodeException.unavailable("The file is no longer being written.");
     }
     if (started == null) {
-      CachedFile file = cache.createBulk(name + StoredFile.UNFINISHED, priority);
+      CachedFile file = cache.createBulk(unfinishedName(), priority);
       started = new Started(file, new PackFile(scheduler, cache, name, file));
     }
     return started;
@@ -154,9 +163,9 @@ final class PackWriter implements AutoCloseable {
     append(directory, directory.length);
     writing.file().sync();
     writing.pack().noteComplete(directory.length);
-    writing.pack().noteModified(disk.modified(name + StoredFile.UNFINISHED));
+    writing.pack().noteModified(disk.modified(unfinishedName()));
     check.accept(writing.pack());
-    disk.rename(name + StoredFile.UNFINISHED, name);
+    disk.rename(unfinishedName(), name);
     disk.syncDirectory();
     synchronized (this) {
       ended = true;
@@ -168,7 +177,7 @@ final class PackWriter implements AutoCloseable {
   public synchronized void close() {
     if (!ended && started != null) {
       started.pack().close();
-      disk.delete(name + StoredFile.UNFINISHED);
+      disk.delete(unfinishedName());
       disk.delete(name);
     }
     ended = true;

@@ -91,6 +91,11 @@ public final class ShardHolding {
     return current;
   }
 
+  /** Of its chain, so new loads add nothing while it is behind. */
+  public long liveBytes() {
+    return chain().links().stream().mapToLong(Link::liveBytes).sum();
+  }
+
   public boolean isBehind() {
     return !chain.isSound() || behind;
   }

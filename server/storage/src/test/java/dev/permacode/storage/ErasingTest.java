@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.storage.cache.Priority;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -87,5 +88,23 @@ class ErasingTest {
         new int[STRINGS], shortOnes.stream().mapToLong(reference.codes::get).toArray());
 
     assertThat(new TestReplica(reference, 2).repairFrom(replica)).isTrue();
+  }
+
+  @Test
+  void aCopyOfAShardThatLeftBeforeTheErasureCountsWhileItIsUnfinished() {
+    TestReplica replica = new TestReplica(new Reference(2, 64, 1), 1);
+    try (PackWriter before = replica.holdings.newWriter(Priority.REPAIR)) {
+      replica.holdings.place(new int[] {1});
+      assertThat(replica.holdings.shardsEverHere()).contains(0);
+      replica.holdings.noteErased(new int[1], new long[] {1});
+      assertThat(replica.holdings.bytesToErase()).hasValue(0);
+      before.append(new byte[7], 7);
+      assertThat(replica.holdings.bytesToErase()).hasValue(7);
+    }
+
+    try (PackWriter after = replica.holdings.newWriter(Priority.LOAD)) {
+      after.append(new byte[7], 7);
+      assertThat(replica.holdings.bytesToErase()).isEmpty();
+    }
   }
 }

@@ -67,7 +67,11 @@ class ImportAndEraseTest {
   }
 
   private List<Address> erasePerson() {
-    return admin.call(
+    return scene.finish(startErasing()).join();
+  }
+
+  private CompletableFuture<List<Address>> startErasing() {
+    return admin.start(
         _ -> {
           Snapshot latest = users.latest();
           return latest.erase(latest.find(strings(PERSON))).awaitGone();
@@ -109,9 +113,13 @@ class ImportAndEraseTest {
     CompletableFuture<Boolean> go = new CompletableFuture<>();
     CompletableFuture<Codes> codes = pausedLoad(go, strings(PERSON, "a", "b", "c", "d", "e"));
     admin.call(_ -> users.load(strings(PERSON)));
-    assertThat(erasePerson()).isEmpty();
+    CompletableFuture<List<Address>> erasing = startErasing();
+    scene.world.runFor(Duration.ofSeconds(8));
     assertThat(disksWithThePerson()).isZero();
+    assertThat(erasing).isNotDone();
     go.complete(true);
+    assertThat(scene.finish(erasing).join()).isEmpty();
+    assertThat(disksWithThePerson()).isZero();
     assertThat(scene.finish(codes).join().array()).startsWith(1).containsOnly(1, 2, 3, 4, 5, 6);
     assertWholeAfterARestart();
     assertThat(disksWithThePerson()).isZero();
@@ -144,5 +152,40 @@ class ImportAndEraseTest {
     isFull.set(false);
     assertWholeAfterARestart();
     assertThat(disksWithThePerson()).isZero();
+  }
+
+  @Test
+  void anErasureDoesNotWaitForALoadThatBeganAfterItsValueWasAdded() {
+    admin.call(_ -> users.load(strings(PERSON)));
+    scene.world.runFor(Duration.ofSeconds(2));
+    CompletableFuture<Codes> codes = pausedLoad(new CompletableFuture<>(), strings(PERSON));
+
+    assertThat(erasePerson()).isEmpty();
+    assertThat(codes).isNotDone();
+  }
+
+  @Test
+  void aNodeThatIsCutOffFromTheCatalogFailsTheWaitAndDecodesNoMore() {
+    Scene wide = new Scene(1, 3, 1, 1, 1 << 30);
+    Scene.Client client = wide.new Client();
+    Dictionary ids = client.open();
+    client.call(_ -> ids.load(strings(PERSON)));
+    Snapshot old = client.call(_ -> ids.latest());
+    Codes first = new Codes(new long[] {1});
+    client.call(_ -> old.decode(first));
+    wide.world.runFor(Duration.ofSeconds(6));
+    Host cutOff = wide.host(2);
+    for (Host other : List.of(wide.host(0), wide.host(1))) {
+      wide.cluster.network.swallow(cutOff.name(), other.name());
+      wide.cluster.network.swallow(other.name(), cutOff.name());
+    }
+
+    CompletableFuture<?> erasing = wide.finish(client.start(_ -> old.erase(first).awaitGone()));
+    assertThat(erasing).isCompletedExceptionally();
+    assertThat(erasing.exceptionNow()).hasMessageContainingAll("not finished", cutOff.name());
+
+    wide.host(0).losePower();
+    wide.host(1).losePower();
+    assertThat(wide.finish(client.start(_ -> old.decode(first)))).isCompletedExceptionally();
   }
 }

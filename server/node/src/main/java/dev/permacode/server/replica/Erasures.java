@@ -1,7 +1,10 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
@@ -9,13 +12,12 @@ import dev.permacode.storage.Erased;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Tells a dictionary's files of its erasures. It runs before the node takes in any version's
@@ -28,6 +30,7 @@ final class Erasures {
   private final Holdings holdings;
   private final Consumer<Lineage> history;
   private final Permits fetching;
+  private final AtomicLong heardOf = new AtomicLong();
   private volatile Known known = new Known(0, Set.of());
 
   /** The files have been told of all that the versions up to this one erased in these shards. */
@@ -42,31 +45,43 @@ final class Erasures {
   }
 
   void learnThrough(long version) {
-    if (version > known.version
-        || holdings.erased().hasChanged()
-        || (known.version > 0 && !placed().allMatch(known.shards::contains))) {
-      fetching.run(() -> fetch(Math.max(version, known.version)));
+    heardOf.accumulateAndGet(version, Math::max);
+    if (!knowsThrough(version)) {
+      try {
+        fetching.run(() -> fetch(Math.max(version, known.version)));
+      } catch (PermacodeException e) {
+        if (e.kind() == Kind.NOT_FOUND || e.kind() == Kind.HALTED) {
+          // It is of another history.
+          heardOf.compareAndSet(version, 0);
+        }
+        throw e;
+      }
     }
   }
 
-  /** Mends the list if it has changed, or lacks a shard that has come since. */
+  private boolean knowsThrough(long version) {
+    return version <= known.version
+        && !holdings.erased().hasChanged()
+        && (known.version == 0 || known.shards.size() == holdings.shardsEverHere().size());
+  }
+
+  /** Fetches what an earlier try could not, and mends a list that has changed or lacks a shard. */
   void renew() {
-    learnThrough(0);
+    learnThrough(heardOf.get());
   }
 
-  private Stream<Integer> placed() {
-    return holdings.shards().stream().map(ShardHolding::shard);
-  }
-
-  /** A shard that has left may still lie in a file. */
-  private void fetch(long version) {
-    Set<Integer> shards = new TreeSet<>(known.shards);
-    placed().forEach(shards::add);
-    shards.addAll(holdings.shardsInFiles());
-    if (holdings.hasStrayPages()) {
-      IntStream.range(0, holdings.spec().shards()).forEach(shards::add);
+  /** Before a decode: any value may be among those of an erasure that is yet to be fetched. */
+  void requireKnown() {
+    long version = heardOf.get();
+    if (version > known.version) {
+      throw PermacodeException.unavailable(
+          "It is still fetching the erasure of version " + version + ".");
     }
-    int[] numbers = shards.stream().mapToInt(shard -> shard).toArray();
+  }
+
+  private void fetch(long version) {
+    Set<Integer> shards = holdings.shardsEverHere();
+    int[] numbers = shards.stream().mapToInt(shard -> shard).sorted().toArray();
     if (holdings.erased().hasChanged()) {
       AtomicReference<Erased> all = new AtomicReference<>(Erased.NONE);
       list(0, version, numbers, some -> all.set(all.get().plus(some.shards(), some.positions())));
@@ -91,16 +106,27 @@ final class Erasures {
     }
   }
 
-  /** See {@link NodeRequest.CheckErased}. */
-  Reply.Verified check() {
-    // First, since a repair that began before the erasure may be about to add a file.
-    if (holdings.shards().stream().anyMatch(ShardHolding::isBehind)) {
-      return new Reply.Verified(holdings.bytes(), "It is still copying replicas.");
+  /**
+   * See {@link NodeRequest.CheckErased}. It looks in the order in which strings pass from loads and
+   * repairs into files, so that none slips by.
+   *
+   * @param leastBase as in {@link LoadBases#least}
+   */
+  Reply.Verified check(Head erasure, long leastBase) {
+    List<ShardHolding> behind = holdings.shards().stream().filter(ShardHolding::isBehind).toList();
+    if (holdings.erased().hasAny(leastBase, erasure.size())) {
+      return new Reply.Verified(
+          0, "A load that began before a value was added has yet to end. See 'permacode status'.");
+    } else if (!behind.isEmpty()) {
+      return new Reply.Verified(
+          behind.stream().mapToLong(ShardHolding::liveBytes).sum(),
+          "It is still copying replicas.");
     }
+
     OptionalLong left = holdings.bytesToErase();
     return new Reply.Verified(
         left.orElse(0),
-        left.isEmpty()
+        left.isEmpty() && knowsThrough(erasure.version())
             ? ""
             : "It has files to rewrite, which takes room on its disk, or to let go of once a load or a move ends.");
   }

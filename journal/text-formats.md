@@ -159,13 +159,14 @@ a UUID that is in the dictionary already, and a campaign (in `.txt`, the UUID al
 
 | The file has | Settled by |
 |---|---|
-| A quoted cell of several lines (three in a lone column), over three quarters of which are whole rows, unless the header is quoted too; a lone column with a line that ends in CR alone | `--quote` |
+| A quoted cell of several lines (three in a lone column), over three quarters of which are whole rows, unless it is below a header that is quoted too; a lone column with a line that ends in CR alone | `--quote` |
 | A backslash before the first quote inside a quoted cell | `--escape` |
 | One column, no `--column`, and a first row that is not a usual name such as `user_id` or `…_code`; or a `--column` that could be a position | `--column`, `--no-header` |
 | No header, and a usual name as its first value | `--column`, `--no-header` |
 | One value a line, and the first is the only word above ids, or a `0` above no other number; not in a dictionary of UUIDs or integers | `--skip-rows`, `--no-header` |
 | No header, and two thirds of its values hold a tab, comma, semicolon or `\|`, or are JSON objects | `--delimiter`, `--format` |
-| One value a line, and more carriage returns inside values than there are values | saving it with LF |
+| No header, commas, and in every row as many unquoted semicolons, tabs or `\|` | `--delimiter` |
+| A bare carriage return in its header, or more of them in its cells than it has rows | saving it with LF |
 | One value a line, among tables | leaving it out |
 | A comment or a rule of dashes in its first two rows | `--skip-rows` |
 | A row of ClickHouse's types, such as `UInt64`, right below the header; not in a dictionary of UUIDs or integers | `--skip-rows` with `--no-header` |
@@ -183,6 +184,6 @@ So are these values, except in a dictionary of UUIDs or integers. There the wron
 | Is between quotes, unless the header is too, or the delimiter is a comma or a semicolon and no other value has a bare quote. Beside a bare `\N` and unquoted values, it must also need its quotes. | `--quote` |
 | Has a backslash that could start an escape. In a table with commas, semicolons or quotes, `\t` and the other letters can't, unless the file has a bare `\N`. | `--escape` |
 | Is last in a row that ends in CRLF, where other rows end in LF and nothing is quoted; not in a list with no escapes | writing the CR as `\r` |
-| Is not UTF-8; is UTF-8 in spite of `--encoding`; or has a control character other than a tab or a line break | `--encoding` |
+| Is not UTF-8; is UTF-8 in spite of `--encoding` (also in JSON; if its characters take several bytes, so must all values be); or has a control character other than a tab or a line break | `--encoding` |
 | Repeats a lone column's header | giving the files one by one |
 | Is a count such as `(7 rows)` | removing it |

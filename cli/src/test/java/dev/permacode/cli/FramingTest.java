@@ -57,6 +57,16 @@ final class FramingTest extends Workbench {
   }
 
   @Test
+  void aCodePageThatTwoMakersNumberAlikeIsRefused() throws Exception {
+    write("a.csv", "id\na\n");
+    for (int page : new int[] {874, 932, 949, 950}) {
+      run("load", "a.csv", "--encoding", "CP" + page).failed(2, "ms" + page, "ibm" + page);
+      run("load", "a.csv", "--encoding", "ms" + page).succeeded();
+      run("load", "a.csv", "--encoding", "ibm" + page).succeeded();
+    }
+  }
+
+  @Test
   void aJsonPartMayLackTheFieldOnlyIfThatIsSaid() throws Exception {
     write("in/part-0.json", "{\"n\":1,\"id\":\"ann\"}\n{\"n\":2,\"id\":\"bob\"}\n");
     write("in/part-1.json", "{\"n\":3}\n{\"n\":4}\n");

@@ -93,6 +93,11 @@ final class FramingOptions {
   }
 
   private static Charset charset(String name) {
+    // Java gives IBM's tables for these, where Python and iconv give Microsoft's.
+    UsageException.check(
+        !name.matches("(?i)(cp)?(874|932|949|950)"),
+        "--encoding %s names two encodings. Use ms%2$s for that of Windows and Python, or ibm%2$s for IBM's."
+            .formatted(name, name.replaceAll("\\D", "")));
     Charset charset = Charset.forName(name, null);
     // An output is written in it too, and a byte order mark must be a character like any other.
     UsageException.check(

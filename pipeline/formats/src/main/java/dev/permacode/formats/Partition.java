@@ -33,7 +33,7 @@ public final class Partition implements Input {
     this.rows = rows;
     this.folder = folder;
     String text = folder.substring(folder.indexOf('=') + 1);
-    value = text.isEmpty() || text.equals(HIVES_NULL) ? null : unescape(text);
+    value = text.equals(HIVES_NULL) ? null : unescape(text);
   }
 
   /** The name of the nearest folder above the file that gives the column a value, if one does. */
@@ -124,7 +124,10 @@ public final class Partition implements Input {
 
   @Override
   public Batches<Codes> readCodes(int section) {
-    long code = value == null ? Codes.NONE : Decimals.parseCode(value, 0, value.length);
+    long code =
+        value == null || value.length == 0
+            ? Codes.NONE
+            : Decimals.parseCode(value, 0, value.length);
     if (code < 0) {
       throw source.invalid("its folder " + Columns.show(folder) + " does not name a code.");
     }

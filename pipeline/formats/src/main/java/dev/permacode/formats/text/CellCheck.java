@@ -1,12 +1,9 @@
 package dev.permacode.formats.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Framing.Escape;
 import dev.permacode.formats.Utf8;
 import dev.permacode.formats.text.StyleSigns.Sign;
-import java.nio.charset.Charset;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -116,9 +113,6 @@ final class CellCheck {
       return "the value is not UTF-8, so it would get another code than the same text in UTF-8."
           + " Give the file's --encoding, such as windows-1252.";
     }
-    if (wasUtf8Already(row)) {
-      return "the value is UTF-8, and not " + table.file().encoding() + ". Leave out --encoding.";
-    }
     if (value[start] == '(' && ROW_COUNT.matcher(row.text()).matches()) {
       return "it is a count of the rows. Remove the line, or export the rows alone.";
     }
@@ -163,15 +157,6 @@ final class CellCheck {
 
   private boolean isName(Rows row) {
     return row.valueLength == name.length && endsInName(row);
-  }
-
-  private boolean wasUtf8Already(Rows row) {
-    Charset encoding = table.file().encoding();
-    if (encoding.equals(UTF_8) || encoding.newEncoder().maxBytesPerChar() > 1) {
-      return false;
-    }
-    byte[] written = row.valueText().getBytes(encoding);
-    return written.length < row.valueLength && Utf8.isValid(written, 0, written.length);
   }
 
   /** In any case. A header also follows a last row that had no line break. */

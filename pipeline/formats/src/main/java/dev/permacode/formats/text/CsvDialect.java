@@ -36,7 +36,12 @@ final class CsvDialect extends TableDialect {
   private volatile boolean gainsColumn;
 
   private record FirstRow(
-      RowShape shape, List<String> cells, byte[] bytes, byte[] lineBreak, long end) {}
+      RowShape shape,
+      List<String> cells,
+      byte[] bytes,
+      byte[] lineBreak,
+      long end,
+      @Nullable BadRow problemAsHeader) {}
 
   private CsvDialect(Table table, String opening, long headerStart, byte[] lineBreak) {
     super(table);
@@ -86,6 +91,9 @@ final class CsvDialect extends TableDialect {
 
   private static Table withHeader(
       TextFile file, FirstRow first, @Nullable String column, long top) {
+    if (first.problemAsHeader() != null && !file.options().exact()) {
+      throw file.errorAt(top, 0, first.problemAsHeader());
+    }
     List<String> names = first.cells();
     if (column != null && !Columns.has(names, column)) {
       throw Columns.missing(
@@ -171,13 +179,29 @@ final class CsvDialect extends TableDialect {
       List<String> cells = rows.readCells();
       long end = window.offsetOf(window.position);
       if (cells.isEmpty()) {
-        return new FirstRow(shape, cells, NOTHING, LINE_FEED, end);
+        return new FirstRow(shape, cells, NOTHING, LINE_FEED, end, null);
       }
       byte[] row = Arrays.copyOfRange(window.bytes, rows.rowStart, rows.rowEnd);
       byte[] lineBreak = Arrays.copyOfRange(window.bytes, rows.rowEnd, window.position);
       return new FirstRow(
-          shape.endingIn(lineBreak), cells, row, lineBreak.length > 0 ? lineBreak : LINE_FEED, end);
+          shape.endingIn(lineBreak),
+          cells,
+          row,
+          lineBreak.length > 0 ? lineBreak : LINE_FEED,
+          end,
+          problemAsHeader(file, shape.with(row, cells.size(), 0), rows));
     }
+  }
+
+  /** A header that has swallowed rows hides them from every other check. */
+  private static @Nullable BadRow problemAsHeader(TextFile file, RowShape shape, Rows row) {
+    if (row.bareReturns > 0) {
+      return BadRow.unlessExact(
+          "its header has a carriage return alone, which may end a row. Save it with LF or CRLF line breaks.");
+    }
+    return row.hasQuotedLineBreak && file.framing().quote() == null && shape.linesAreRows(row)
+        ? new BadRow(TableCheck.OPEN_LINE_BREAK)
+        : null;
   }
 
   @Override

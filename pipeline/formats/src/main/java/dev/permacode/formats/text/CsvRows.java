@@ -94,6 +94,7 @@ final class CsvRows extends Rows {
     int at = rowStart - width;
     valueLength = NULL;
     hasQuotedLineBreak = false;
+    bareReturns = 0;
     hasNullMarker = false;
     mayEscapeQuote = false;
     if (names != null) {
@@ -147,7 +148,9 @@ final class CsvRows extends Rows {
     if (bytes[at] != '\r') {
       return bytes[at] == '\n' || delimiter.isAt(bytes, at, window.limit);
     }
-    return returnEndsRow || at + 1 == window.limit || lineBreakBytes(at) > 1;
+    boolean endsRow = returnEndsRow || at + 1 == window.limit || lineBreakBytes(at) > 1;
+    bareReturns += endsRow ? 0 : 1;
+    return endsRow;
   }
 
   /** Of the line break that starts there. */

@@ -41,7 +41,7 @@ final class Encodings {
     }
   }
 
-  private static boolean isWide(Charset encoding) {
+  static boolean isWide(Charset encoding) {
     return encoding.name().startsWith("UTF-16") || encoding.name().startsWith("UTF-32");
   }
 }

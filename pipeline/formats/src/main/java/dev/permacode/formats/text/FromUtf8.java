@@ -20,12 +20,17 @@ record FromUtf8(Chunks chunks, Charset encoding) implements Chunks {
         style.lineBreak(),
         (bytes, start, end, out) -> {
           if (!Utf8.isValid(bytes, start, end - start)
-              || !encoding.newEncoder().canEncode(new String(bytes, start, end - start, UTF_8))) {
+              || !holds(encoding, new String(bytes, start, end - start, UTF_8))) {
             throw new BadRow(
                 encoding + " can't hold the value. Use --values-only, which is UTF-8.");
           }
           style.values().write(bytes, start, end, out);
         });
+  }
+
+  /** An encoder also takes characters that it can only write as their lookalikes. */
+  private static boolean holds(Charset encoding, String value) {
+    return new String(value.getBytes(encoding), encoding).equals(value);
   }
 
   @Override

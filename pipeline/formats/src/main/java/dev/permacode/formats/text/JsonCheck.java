@@ -40,6 +40,7 @@ final class JsonCheck implements RowCheck, FileEvidence.Part<JsonCheck> {
   private final TextFile file;
   private final String column;
   private final Consumer<JsonCheck> whenRead;
+  private final AlreadyUtf8 alreadyUtf8;
   private final Extent ofColumn = new Extent();
   private final Map<String, Extent> ofOthers = new HashMap<>();
 
@@ -50,6 +51,7 @@ final class JsonCheck implements RowCheck, FileEvidence.Part<JsonCheck> {
     this.file = file;
     this.column = column;
     this.whenRead = whenRead;
+    alreadyUtf8 = new AlreadyUtf8(file);
   }
 
   @Override
@@ -61,6 +63,7 @@ final class JsonCheck implements RowCheck, FileEvidence.Part<JsonCheck> {
       return;
     }
     ofColumn.add(row.rowOffset());
+    alreadyUtf8.add(row);
     if (!areAsBefore(names)) {
       lastBesideColumn = List.copyOf(names);
       names.forEach(name -> extentOf(name).isBesideColumn = true);
@@ -120,12 +123,14 @@ final class JsonCheck implements RowCheck, FileEvidence.Part<JsonCheck> {
   @Override
   public void add(JsonCheck other) {
     ofColumn.add(other.ofColumn);
+    alreadyUtf8.add(other.alreadyUtf8);
     other.ofOthers.forEach((name, extent) -> extentOf(name).add(extent));
   }
 
   /** A renamed field ends for good where one starts that was never beside it, or the reverse. */
   @Override
   public void judge() {
+    alreadyUtf8.judge();
     if (ofColumn.rows == 0 || file.framing().allowsAbsent() || hasTooManyNames()) {
       return;
     }

@@ -33,4 +33,36 @@ record RowShape(
     return new RowShape(
         delimiter, style, linesEndInReturn, lineBreak.length > 2, header, columns, wanted);
   }
+
+  /** Whether nearly all of the row's lines have a row's delimiters, if quotes mean nothing. */
+  boolean linesAreRows(Rows row) {
+    byte[] bytes = row.window.bytes;
+    int lineEnd = linesEndInReturn ? '\r' : '\n';
+    int lines = 0;
+    int rows = 0;
+    for (int start = row.rowStart, end; start < row.rowEnd; start = end + 1) {
+      end = ByteSearch.findAny(bytes, start, row.rowEnd, '\n', lineEnd, lineEnd);
+      if (end > start && !(end == start + 1 && bytes[start] == '\r')) {
+        lines++;
+        rows += isRow(bytes, start, end) ? 1 : 0;
+      }
+    }
+    // Any line is a row of a lone column, so there it takes one between the quotes' own.
+    return 4 * rows > 3 * lines && (columns > 1 || lines > 2);
+  }
+
+  /** With a backslash as an escape, or as an ordinary character. */
+  private boolean isRow(byte[] bytes, int start, int end) {
+    int cellsInLine = 1;
+    int escaped = 0;
+    boolean escapes = false;
+    for (int at = start; at < end; at++) {
+      if (delimiter.isAt(bytes, at, end)) {
+        cellsInLine++;
+        escaped += escapes ? 1 : 0;
+      }
+      escapes = bytes[at] == '\\' && !escapes;
+    }
+    return cellsInLine == columns || cellsInLine - escaped == columns;
+  }
 }

@@ -28,6 +28,9 @@ abstract class Rows {
   /** Whether a carriage return alone ends the row, in a file whose other rows have line feeds. */
   boolean endsInOddReturn;
 
+  /** How many carriage returns a table's row keeps as text, with no quotes or escape. */
+  int bareReturns;
+
   /** Whether a cell of the row is a bare {@code \N}. */
   boolean hasNullMarker;
 

@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
  * {@link CellCheck} does the same for what is in a value. No message shows one.
  */
 final class TableCheck implements RowCheck {
+  static final String OPEN_LINE_BREAK =
+      "a line break in it may or may not end a row." + CellStyle.SAY_QUOTE;
   private static final Pattern ABOVE_ROWS = Pattern.compile("#(\\w+:)? .*|[+|]?--[-+|,;\\t ]*+");
 
   private final Table table;
@@ -63,6 +65,7 @@ final class TableCheck implements RowCheck {
       evidence.wholeRows.addReturns(row.value, row.valueStart, end);
     }
     cells.check(row, plain);
+    evidence.alreadyUtf8.add(row);
     if (row.lacksLineBreak() && valueEndsRow && !row.valueIsQuoted) {
       evidence.openEnd = OpenEnd.of(row);
     }
@@ -71,7 +74,7 @@ final class TableCheck implements RowCheck {
 
   private void checkFraming(Rows row) {
     if ((row.hasQuotedLineBreak || row.endsInOddReturn) && mayBeOtherRows(row)) {
-      throw new BadRow("a line break in it may or may not end a row." + CellStyle.SAY_QUOTE);
+      throw new BadRow(OPEN_LINE_BREAK);
     }
     if (row.mayEscapeQuote && framing.escape() == null) {
       throw new BadRow(
@@ -86,7 +89,11 @@ final class TableCheck implements RowCheck {
     }
     if (shape.columns() > 1) {
       evidence.totals.add(row);
+      if (mayHoldRows && shape.delimiter().first == ',') {
+        evidence.otherDelimiters.add(row);
+      }
     }
+    evidence.wholeRows.addRow(row);
   }
 
   /** To a writer that doesn't quote, {@code "smart tv} and a later {@code 27"} are two rows. */
@@ -94,39 +101,7 @@ final class TableCheck implements RowCheck {
     return framing.quote() == null
         && framing.escape() != Escape.SPARK
         && ((row.endsInOddReturn && shape.columns() == 1)
-            || (row.hasQuotedLineBreak && !cells.isHeaderQuoted() && linesAreRows(row)));
-  }
-
-  /** Whether nearly all of the row's lines have a row's delimiters, if quotes mean nothing. */
-  private boolean linesAreRows(Rows row) {
-    byte[] bytes = row.window.bytes;
-    int lineEnd = shape.linesEndInReturn() ? '\r' : '\n';
-    int lines = 0;
-    int rows = 0;
-    for (int start = row.rowStart, end; start < row.rowEnd; start = end + 1) {
-      end = ByteSearch.findAny(bytes, start, row.rowEnd, '\n', lineEnd, lineEnd);
-      if (end > start && !(end == start + 1 && bytes[start] == '\r')) {
-        lines++;
-        rows += isRow(bytes, start, end) ? 1 : 0;
-      }
-    }
-    // Any line is a row of a lone column, so there it takes one between the quotes' own.
-    return 4 * rows > 3 * lines && (shape.columns() > 1 || lines > 2);
-  }
-
-  /** With a backslash as an escape, or as an ordinary character. */
-  private boolean isRow(byte[] bytes, int start, int end) {
-    int cellsInLine = 1;
-    int escaped = 0;
-    boolean escapes = false;
-    for (int at = start; at < end; at++) {
-      if (shape.delimiter().isAt(bytes, at, end)) {
-        cellsInLine++;
-        escaped += escapes ? 1 : 0;
-      }
-      escapes = bytes[at] == '\\' && !escapes;
-    }
-    return cellsInLine == shape.columns() || cellsInLine - escaped == shape.columns();
+            || (row.hasQuotedLineBreak && !cells.isHeaderQuoted() && shape.linesAreRows(row)));
   }
 
   private void checkTop(Rows row) {

@@ -9,6 +9,8 @@ final class TableEvidence implements FileEvidence.Part<TableEvidence> {
   final GluedHeader gluedHeader = new GluedHeader();
   final WholeRows wholeRows = new WholeRows();
   final Totals totals = new Totals();
+  final OtherDelimiters otherDelimiters = new OtherDelimiters();
+  final AlreadyUtf8 alreadyUtf8;
   @Nullable FirstLine firstLine;
   @Nullable OpenEnd openEnd;
 
@@ -16,6 +18,7 @@ final class TableEvidence implements FileEvidence.Part<TableEvidence> {
 
   TableEvidence(Table table) {
     this.table = table;
+    alreadyUtf8 = new AlreadyUtf8(table.file());
   }
 
   @Override
@@ -25,6 +28,8 @@ final class TableEvidence implements FileEvidence.Part<TableEvidence> {
     gluedHeader.add(other.gluedHeader);
     wholeRows.add(other.wholeRows);
     totals.add(other.totals);
+    otherDelimiters.add(other.otherDelimiters);
+    alreadyUtf8.add(other.alreadyUtf8);
     firstLine = firstLine == null ? other.firstLine : firstLine;
     openEnd = openEnd == null ? other.openEnd : openEnd;
   }
@@ -32,6 +37,7 @@ final class TableEvidence implements FileEvidence.Part<TableEvidence> {
   @Override
   public void judge() {
     TextFile file = table.file();
+    alreadyUtf8.judge();
     signs.judge(file);
     gluedHeader.judge(table, values);
     if (openEnd != null && openEnd.looksCut(values)) {
@@ -43,6 +49,7 @@ final class TableEvidence implements FileEvidence.Part<TableEvidence> {
                   + " again once it is whole. If it is whole, add the line break."));
     }
     wholeRows.judge(table, values.count());
+    otherDelimiters.judge(table);
     totals.judge(file, values);
     if (firstLine != null && firstLine.mayBeHeader(values) && !file.options().kindGuardsValues()) {
       throw table.suspicionAtTop(

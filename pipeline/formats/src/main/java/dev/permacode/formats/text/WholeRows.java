@@ -8,6 +8,7 @@ final class WholeRows {
 
   private final long[] withDelimiter = new long[DELIMITERS.length()];
   private long objects;
+  private long rows;
   private long returns;
 
   void add(byte[] value, int start, int end) {
@@ -20,6 +21,11 @@ final class WholeRows {
     }
   }
 
+  void addRow(Rows row) {
+    rows += row.rowEnd > row.rowStart ? 1 : 0;
+    returns += row.bareReturns;
+  }
+
   /** Of a list's value, which would be many if carriage returns ended lines. */
   void addReturns(byte[] value, int start, int end) {
     for (int at = start; (at = ByteSearch.find(value, at, end, '\r')) < end; at++) {
@@ -28,13 +34,14 @@ final class WholeRows {
   }
 
   void add(WholeRows other) {
+    rows += other.rows;
     returns += other.returns;
     Arrays.setAll(withDelimiter, i -> withDelimiter[i] + other.withDelimiter[i]);
     objects += other.objects;
   }
 
   void judge(Table table, long values) {
-    if (returns > values) {
+    if (returns > rows) {
       throw table.suspicionAtTop(
           "most of its lines seem to end in a carriage return alone. Save it with LF or CRLF line breaks.");
     }
@@ -45,13 +52,17 @@ final class WholeRows {
           && delimiter != table.shape().delimiter().first) {
         throw table.suspicionAtTop(
             "its values look like whole rows of a table. If they are, use --delimiter %s and --column, with --no-header if it has none."
-                .formatted(delimiter == '\t' ? "tab" : "'" + delimiter + "'"));
+                .formatted(asOption(delimiter)));
       }
     }
     if (isMost(objects, values)) {
       throw table.suspicionAtTop(
           "its lines look like JSON objects. If they are, use --format jsonl.");
     }
+  }
+
+  static String asOption(char delimiter) {
+    return delimiter == '\t' ? "tab" : "'" + delimiter + "'";
   }
 
   /** A cell with line breaks in it gives a few lines that have no delimiter. */

@@ -1,5 +1,6 @@
 package dev.permacode.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -157,6 +159,32 @@ final class BitmapTablesTest extends Workbench {
     cli.run("count", "t", "--set", "a:g=8", "--of", "a & b").failed(2, "No --set is named b");
     cli.run("count", "t", "--set", "a:g=8", "--of", "a - a & a").failed(2, "brackets");
     cli.run("count", "t", "--column", "g").failed(1, "not a Roaring bitmap");
+  }
+
+  @Test
+  void aLoneIntegerInAnotherSpellingIsRefusedInEveryColumn() throws Exception {
+    String rows = write("a.csv", "site,campaign,code\nweb,7.0,1\nweb,,2\n");
+    var bitmap =
+        List.of(
+            "bitmap", rows, "--column=code", "--by=site", "--by=campaign", "--table", "--out=t");
+    cli.run(bitmap).failed(1, "'7.0' is not in the usual spelling", "--as campaign=integer");
+    cli.run(bitmap, "--as", "campaign=integer").succeeded();
+    assertThat(count("t", "--by=campaign")).isEqualTo("7\t1\n@null\t1\n");
+  }
+
+  @Test
+  void onlyAFoldersNameExcusesAFileFromItsChecksum() throws Exception {
+    table(write("7.csv", "country,code\nde,1\n"), "t/hour=7", "country");
+    table(write("8.csv", "country,code\nfr,2\n"), "t/hour=8", "country");
+    Path file = folder.resolve("t/hour=8/bitmaps-00000.parquet");
+    String bytes = Files.readString(file, ISO_8859_1);
+    assertThat(bytes).contains("made-from");
+    Files.writeString(file, bytes.replace("made-from", "made-FROM"), ISO_8859_1);
+
+    cli.run("count", "t", "--where", "country=de").failed(1, "bitmaps-00000.parquet");
+    cli.run("count", "t", "--set=a:hour=7", "--set=b:country=es", "--of=a|b")
+        .failed(1, "bitmaps-00000.parquet");
+    assertThat(count("t", "--where", "country=de", "--where", "hour=7")).isEqualTo("1\n");
   }
 
   @Test

@@ -85,5 +85,11 @@ final class OtherEnginesTest extends Workbench {
     String query = page.section("ClickHouse").examples("sql").getFirst();
     assertThat(cli.launchedBy("node").run("-e", script, CHDB, query).succeeded().out())
         .isEqualTo(byCode);
+
+    cli.run("bitmap", "coded/1", "--column=user_code", "--by=campaign", "--table", "--out=tables/3")
+        .succeeded();
+    assertThat(cli.launchedBy("node").run("-e", script, CHDB, query))
+        .as("a table that lacks the query's column")
+        .matches(result -> result.status() != 0 && result.err().contains("campaign_code"));
   }
 }

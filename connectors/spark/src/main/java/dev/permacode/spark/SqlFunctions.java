@@ -17,10 +17,12 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.api.java.UDF2;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.IntegralType;
+import org.apache.spark.sql.types.NullType;
 import org.apache.spark.unsafe.types.UTF8String;
-import org.jspecify.annotations.Nullable;
 import scala.runtime.AbstractFunction1;
 import scala.runtime.BoxedUnit;
 
@@ -43,6 +45,7 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
   public static void register(SparkSession spark) {
     UDFRegistration sql = spark.udf();
     sql.register("permacode_bitmap_agg", udaf(new SetAggregator<Long>(false), Encoders.LONG()));
+    Catalyst.checkArguments(spark, "permacode_bitmap_agg", SqlFunctions::requireIntegers);
     sql.register("permacode_union_agg", udaf(new SetAggregator<byte[]>(false), Encoders.BINARY()));
     sql.register(
         "permacode_intersect_agg", udaf(new SetAggregator<byte[]>(true), Encoders.BINARY()));
@@ -57,13 +60,24 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
     Catalyst.register(spark, "permacode_vouch", given -> lookUp(given, SparkSnapshot::vouching));
   }
 
-  private static UDF1<byte @Nullable [], @Nullable Object> ofOne(UDF1<byte[], Object> function) {
-    return bitmap -> bitmap == null ? null : function.call(bitmap);
+  private static UDF1<byte[], Object> ofOne(UDF1<byte[], Object> function) {
+    return function;
   }
 
-  private static UDF2<byte @Nullable [], byte @Nullable [], byte @Nullable []> ofTwo(
-      UDF2<byte[], byte[], byte[]> function) {
-    return (one, other) -> one == null || other == null ? null : function.call(one, other);
+  private static UDF2<byte[], byte[], byte[]> ofTwo(UDF2<byte[], byte[], byte[]> function) {
+    return function;
+  }
+
+  /** Spark would cast any other type, though a float has lost digits and text may become null. */
+  private static void requireIntegers(Expression codes) {
+    DataType type = codes.dataType();
+    if (!(type instanceof IntegralType
+        || type instanceof NullType
+        || (type instanceof DecimalType decimal && decimal.scale() == 0))) {
+      throw PermacodeException.invalid(
+          "Codes must be integers, and these are of the type %s. Read them as bigint."
+              .formatted(type.simpleString()));
+    }
   }
 
   private static Expression lookUp(

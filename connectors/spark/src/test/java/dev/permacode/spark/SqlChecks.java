@@ -52,13 +52,51 @@ class SqlChecks extends Checks {
     assertThat(
             rows("SELECT permacode_count(permacode_union_agg(b)) FROM days WHERE day > 5")
                 .get(0)
-                .isNullAt(0))
-        .isTrue();
+                .<Object>getAs(0))
+        .isEqualTo(0L);
     assertThatThrownBy(
             () -> rows("SELECT permacode_count(bitmap_construct_agg(day + 100)) FROM events"))
         .hasStackTraceContaining("not a bitmap");
     assertThatThrownBy(() -> rows("SELECT permacode_bitmap_agg(day) FROM events"))
         .hasStackTraceContaining("0 is not a code");
+  }
+
+  @Test
+  void aGroupWithNoUsersIsTheEmptySet() {
+    rows(
+        "CREATE TEMP VIEW days AS SELECT permacode_bitmap_agg(if(day = 1, null, 7L)) AS b FROM events GROUP BY day");
+    assertThat(sorted("SELECT permacode_count(permacode_intersect_agg(b)) FROM days"))
+        .containsExactly("[0]");
+    assertThat(
+            sorted(
+                """
+                SELECT permacode_count(permacode_or(null, b)), permacode_count(permacode_andnot(b, null)),
+                  permacode_count(permacode_and(b, null)), permacode_count(null), size(permacode_codes(null))
+                FROM (SELECT permacode_union_agg(b) AS b FROM days)
+                """))
+        .containsExactly("[1,1,0,0,0]");
+  }
+
+  @Test
+  void onlyIntegersAreTakenForCodes() {
+    String query =
+        "SELECT permacode_count(permacode_bitmap_agg(cast(campaign + 1 AS %s))) FROM events";
+    for (String type : List.of("float", "double", "string", "decimal(9, 1)")) {
+      assertThatThrownBy(() -> rows(query.formatted(type)))
+          .hasStackTraceContaining("must be integers");
+    }
+    for (String type : List.of("int", "bigint", "decimal(20, 0)")) {
+      assertThat(sorted(query.formatted(type))).containsExactly("[7]");
+    }
+  }
+
+  @Test
+  void aCellThatListsACodeTwiceIsRefused() {
+    String cell = "X'0100000000000000000000003A30000001000000000002001000000001000A00%s00'";
+    assertThat(sorted("SELECT permacode_count(" + cell.formatted("0B") + ")"))
+        .containsExactly("[3]");
+    assertThatThrownBy(() -> rows("SELECT permacode_count(" + cell.formatted("0A") + ")"))
+        .hasStackTraceContaining("not a bitmap");
   }
 
   @Test

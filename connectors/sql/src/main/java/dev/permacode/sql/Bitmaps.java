@@ -1,10 +1,11 @@
 package dev.permacode.sql;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions of single cells, which are in portable 64-bit Roaring. Other bytes give an {@link
- * IllegalArgumentException}.
+ * IllegalArgumentException}. A null, as an outer join gives for a missing group, is the empty set.
  */
 public final class Bitmaps {
   /** An engine holds an array in memory whole. */
@@ -12,25 +13,29 @@ public final class Bitmaps {
 
   private Bitmaps() {}
 
-  public static byte[] and(byte[] one, byte[] other) {
-    return CodeSet.merge(List.of(one, other), CodeSet.AND).toCell();
+  private static byte[] orEmpty(byte @Nullable [] bitmap) {
+    return bitmap == null ? new CodeSet().toCell() : bitmap;
   }
 
-  public static byte[] or(byte[] one, byte[] other) {
-    return CodeSet.merge(List.of(one, other), CodeSet.OR).toCell();
+  public static byte[] and(byte @Nullable [] one, byte @Nullable [] other) {
+    return CodeSet.merge(List.of(orEmpty(one), orEmpty(other)), CodeSet.AND).toCell();
   }
 
-  public static byte[] andNot(byte[] one, byte[] other) {
-    return CodeSet.merge(List.of(one, other), CodeSet.AND_NOT).toCell();
+  public static byte[] or(byte @Nullable [] one, byte @Nullable [] other) {
+    return CodeSet.merge(List.of(orEmpty(one), orEmpty(other)), CodeSet.OR).toCell();
   }
 
-  public static long count(byte[] bitmap) {
-    return CodeSet.read(bitmap).count();
+  public static byte[] andNot(byte @Nullable [] one, byte @Nullable [] other) {
+    return CodeSet.merge(List.of(orEmpty(one), orEmpty(other)), CodeSet.AND_NOT).toCell();
+  }
+
+  public static long count(byte @Nullable [] bitmap) {
+    return CodeSet.read(orEmpty(bitmap)).count();
   }
 
   /** In rising order. */
-  public static long[] codes(byte[] bitmap) {
-    CodeSet set = CodeSet.read(bitmap);
+  public static long[] codes(byte @Nullable [] bitmap) {
+    CodeSet set = CodeSet.read(orEmpty(bitmap));
     if (set.count() > MOST_LISTED) {
       throw new IllegalArgumentException(
           "The bitmap has over %,d codes. List each row's before merging them."

@@ -33,6 +33,9 @@ final class CodeSet implements Serializable {
         long high = Integer.toUnsignedLong(in.getInt());
         RoaringBitmap lows = new RoaringBitmap();
         lows.deserialize(in.slice());
+        if (!lows.validate()) {
+          throw new IOException("Its members are out of order, or miscounted.");
+        }
         in.position(in.position() + lows.serializedSizeInBytes());
         if (set.buckets.put(high, lows) != null) {
           throw new IOException("A top half is there twice.");

@@ -77,10 +77,13 @@ public final class RunningSet implements Serializable {
     }
   }
 
-  /** Null if it was given nothing, as SQL's sum is. */
+  /** Of nothing, the union is the empty set, and the intersection is null. */
   public byte @Nullable [] toBitmap() {
     mergeWaiting();
-    return cells.isEmpty() ? null : cells.get(0);
+    if (cells.isEmpty()) {
+      return intersects ? null : new CodeSet().toCell();
+    }
+    return cells.get(0);
   }
 
   /** A bound on its memory. */

@@ -14,13 +14,13 @@ import io.trino.spi.function.OutputFunction;
 import io.trino.spi.function.SqlNullable;
 import io.trino.spi.function.SqlType;
 
-/** The functions of many rows. Each inherits the methods that they share, for Trino to find. */
-public class Aggregates {
+/** The functions of many rows. */
+public final class Aggregates {
   private Aggregates() {}
 
-  @SqlNullable
-  @OutputFunction(VARBINARY)
-  public static void output(@AggregationState SetState state, BlockBuilder out) {
+  private static void write(boolean intersects, SetState state, BlockBuilder out) {
+    // A group whose cells were all null has no set yet.
+    state.change(intersects, set -> {});
     new SetState.Serializer().serialize(state, out);
   }
 
@@ -32,7 +32,9 @@ public class Aggregates {
   }
 
   @AggregationFunction("permacode_bitmap_agg")
-  public static final class OfCodes extends Aggregates {
+  public static final class OfCodes {
+    private OfCodes() {}
+
     @InputFunction
     public static void input(@AggregationState SetState state, @SqlType(BIGINT) long code) {
       state.change(false, set -> set.addCode(code));
@@ -42,10 +44,18 @@ public class Aggregates {
     public static void combine(@AggregationState SetState state, @AggregationState SetState other) {
       merge(false, state, other);
     }
+
+    @SqlNullable
+    @OutputFunction(VARBINARY)
+    public static void output(@AggregationState SetState state, BlockBuilder out) {
+      write(false, state, out);
+    }
   }
 
   @AggregationFunction("permacode_union_agg")
-  public static final class Union extends Aggregates {
+  public static final class Union {
+    private Union() {}
+
     @InputFunction
     public static void input(@AggregationState SetState state, @SqlType(VARBINARY) Slice bitmap) {
       state.change(false, set -> set.addBitmap(bitmap.getBytes()));
@@ -55,10 +65,18 @@ public class Aggregates {
     public static void combine(@AggregationState SetState state, @AggregationState SetState other) {
       merge(false, state, other);
     }
+
+    @SqlNullable
+    @OutputFunction(VARBINARY)
+    public static void output(@AggregationState SetState state, BlockBuilder out) {
+      write(false, state, out);
+    }
   }
 
   @AggregationFunction("permacode_intersect_agg")
-  public static final class Intersection extends Aggregates {
+  public static final class Intersection {
+    private Intersection() {}
+
     @InputFunction
     public static void input(@AggregationState SetState state, @SqlType(VARBINARY) Slice bitmap) {
       state.change(true, set -> set.addBitmap(bitmap.getBytes()));
@@ -67,6 +85,12 @@ public class Aggregates {
     @CombineFunction
     public static void combine(@AggregationState SetState state, @AggregationState SetState other) {
       merge(true, state, other);
+    }
+
+    @SqlNullable
+    @OutputFunction(VARBINARY)
+    public static void output(@AggregationState SetState state, BlockBuilder out) {
+      write(true, state, out);
     }
   }
 }

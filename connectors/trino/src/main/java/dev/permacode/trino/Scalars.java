@@ -9,8 +9,10 @@ import io.airlift.slice.Slices;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.LongArrayBlock;
 import io.trino.spi.function.ScalarFunction;
+import io.trino.spi.function.SqlNullable;
 import io.trino.spi.function.SqlType;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The functions of single cells. */
 public final class Scalars {
@@ -18,32 +20,42 @@ public final class Scalars {
 
   @ScalarFunction("permacode_and")
   @SqlType(VARBINARY)
-  public static Slice and(@SqlType(VARBINARY) Slice one, @SqlType(VARBINARY) Slice other) {
-    return Slices.wrappedBuffer(Bitmaps.and(one.getBytes(), other.getBytes()));
+  public static Slice and(
+      @SqlNullable @SqlType(VARBINARY) @Nullable Slice one,
+      @SqlNullable @SqlType(VARBINARY) @Nullable Slice other) {
+    return Slices.wrappedBuffer(Bitmaps.and(bytesOf(one), bytesOf(other)));
   }
 
   @ScalarFunction("permacode_or")
   @SqlType(VARBINARY)
-  public static Slice or(@SqlType(VARBINARY) Slice one, @SqlType(VARBINARY) Slice other) {
-    return Slices.wrappedBuffer(Bitmaps.or(one.getBytes(), other.getBytes()));
+  public static Slice or(
+      @SqlNullable @SqlType(VARBINARY) @Nullable Slice one,
+      @SqlNullable @SqlType(VARBINARY) @Nullable Slice other) {
+    return Slices.wrappedBuffer(Bitmaps.or(bytesOf(one), bytesOf(other)));
   }
 
   @ScalarFunction("permacode_andnot")
   @SqlType(VARBINARY)
-  public static Slice andNot(@SqlType(VARBINARY) Slice one, @SqlType(VARBINARY) Slice other) {
-    return Slices.wrappedBuffer(Bitmaps.andNot(one.getBytes(), other.getBytes()));
+  public static Slice andNot(
+      @SqlNullable @SqlType(VARBINARY) @Nullable Slice one,
+      @SqlNullable @SqlType(VARBINARY) @Nullable Slice other) {
+    return Slices.wrappedBuffer(Bitmaps.andNot(bytesOf(one), bytesOf(other)));
   }
 
   @ScalarFunction("permacode_count")
   @SqlType(BIGINT)
-  public static long count(@SqlType(VARBINARY) Slice bitmap) {
-    return Bitmaps.count(bitmap.getBytes());
+  public static long count(@SqlNullable @SqlType(VARBINARY) @Nullable Slice bitmap) {
+    return Bitmaps.count(bytesOf(bitmap));
   }
 
   @ScalarFunction("permacode_codes")
   @SqlType("array(bigint)")
-  public static Block codes(@SqlType(VARBINARY) Slice bitmap) {
-    long[] codes = Bitmaps.codes(bitmap.getBytes());
+  public static Block codes(@SqlNullable @SqlType(VARBINARY) @Nullable Slice bitmap) {
+    long[] codes = Bitmaps.codes(bytesOf(bitmap));
     return new LongArrayBlock(codes.length, Optional.empty(), codes);
+  }
+
+  private static byte @Nullable [] bytesOf(@Nullable Slice cell) {
+    return cell == null ? null : cell.getBytes();
   }
 }

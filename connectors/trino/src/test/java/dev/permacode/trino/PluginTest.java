@@ -87,7 +87,17 @@ final class PluginTest {
       assertThat(trino.execute(DAYS + inStages).getOnlyValue())
           .isEqualTo(trino.execute(DAYS + onEveryDay).getOnlyValue());
 
-      assertThat(trino.execute("SELECT permacode_bitmap_agg(null)").getOnlyValue()).isNull();
+      String withAnEmptyDay =
+          """
+          SELECT permacode_count(each), permacode_count(none), permacode_count(permacode_or(null, some)),
+            permacode_count(permacode_andnot(some, null)), permacode_count(permacode_and(some, null)),
+            permacode_count(null), cardinality(permacode_codes(null))
+          FROM (SELECT permacode_intersect_agg(b) AS each, permacode_union_agg(b) AS some,
+              permacode_union_agg(if(day > 2, b)) AS none
+            FROM (SELECT day, permacode_bitmap_agg(code) AS b FROM (VALUES (1, 7), (2, null)) t(day, code) GROUP BY day))
+          """;
+      assertThat(trino.execute(withAnEmptyDay).getMaterializedRows().getFirst().getFields())
+          .containsExactly(0L, 0L, 1L, 1L, 0L, 0L, 0L);
       assertThatThrownBy(() -> trino.execute("SELECT permacode_count(X'0102')"))
           .hasMessageContaining("not a bitmap");
     }

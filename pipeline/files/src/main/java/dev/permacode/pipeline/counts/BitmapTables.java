@@ -52,7 +52,7 @@ public final class BitmapTables {
     return Objects.requireNonNullElse(column, BitmapTableWriter.COLUMN);
   }
 
-  /** Only the files that the question needs are held against their checksums, and so read whole. */
+  /** Each file is held against its checksum, and so read whole, unless its folders rule it out. */
   public BitmapTables(Inputs inputs, @Nullable String column, Question question, Merging merging)
       throws IOException, InterruptedException {
     this.question = question;
@@ -65,8 +65,9 @@ public final class BitmapTables {
     columns = Column.open(inputs.files(), nameOf(column), ReadOptions.DEFAULT);
     origins = Provenance.ofTablesOfBitmaps(columns);
     filter = new RowFilter(inputs.files(), question, merging);
+    List<InputFile> candidates = inputs.files().stream().filter(filter::foldersAllow).toList();
+    var _ = new Inputs(inputs.selection(), candidates, inputs.folders()).checked();
     sections = Parallel.map(columns, this::neededOf).stream().flatMap(List::stream).toList();
-    var _ = new Inputs(inputs.selection(), files(), inputs.folders()).checked();
   }
 
   private List<Section> neededOf(Column column) {

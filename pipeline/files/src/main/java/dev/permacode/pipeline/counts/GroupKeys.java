@@ -9,13 +9,11 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.manifest.GroupColumn;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Numbers from 0 the groups that some columns make together. No columns make one group. */
 public final class GroupKeys {
-  private final Synonyms synonyms;
   private final boolean assumeSame;
   private final GroupColumns opened;
   private final Groups[] columns;
@@ -27,7 +25,6 @@ public final class GroupKeys {
       throws IOException, InterruptedException {
     opened = new GroupColumns(files, by, "--by", options, merging);
     int columnCount = by.size();
-    synonyms = by.isEmpty() ? merging.synonyms() : merging.synonymsOf(by.getFirst());
     assumeSame = merging.assumeSame();
     columns =
         by.stream()
@@ -100,6 +97,11 @@ public final class GroupKeys {
     Stream.of(columns).forEach(Groups::checkSpellings);
   }
 
+  /** For groups that are to be stored, and so will meet other days'. */
+  public void checkIntegers() {
+    Stream.of(columns).forEach(Groups::checkIntegers);
+  }
+
   /** By the groups' numbers. */
   public List<List<Label>> labels() {
     if (columns.length == 0) {
@@ -130,11 +132,8 @@ public final class GroupKeys {
 
   /** Of a file for each group, by their numbers, where there is at most one column. */
   public List<String> fileStems() {
-    List<String> stems =
-        labels().parallelStream()
-            .map(it -> it.isEmpty() ? GroupName.ALL : it.getFirst().stem())
-            .toList();
-    synonyms.checkIntegers(new LinkedHashSet<>(stems));
-    return stems;
+    return labels().parallelStream()
+        .map(it -> it.isEmpty() ? GroupName.ALL : it.getFirst().stem())
+        .toList();
   }
 }

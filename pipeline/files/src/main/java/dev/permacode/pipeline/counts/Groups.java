@@ -103,6 +103,10 @@ final class Groups implements Numbering {
     synonyms.checkNames(names, option);
   }
 
+  synchronized void checkIntegers() {
+    synonyms.checkIntegers(names, option);
+  }
+
   /** By number. */
   synchronized List<Label> labels() {
     return Label.ranked(names);

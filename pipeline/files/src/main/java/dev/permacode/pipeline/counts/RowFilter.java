@@ -1,10 +1,14 @@
 package dev.permacode.pipeline.counts;
 
+import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Numbering;
+import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.input.InputFile;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Tells which of a question's sets each row of some tables is in. Sets go by their positions. */
 final class RowFilter {
@@ -28,6 +32,25 @@ final class RowFilter {
 
   int sets() {
     return conditionsOfSets.length;
+  }
+
+  /** Whether the file may have a row of some set, by its folders' names alone. */
+  boolean foldersAllow(InputFile file) {
+    return Stream.of(conditionsOfSets)
+        .anyMatch(set -> IntStream.of(set).allMatch(condition -> foldersAllow(file, condition)));
+  }
+
+  private boolean foldersAllow(InputFile file, int condition) {
+    if (!(columns.of(file).get(condition).input() instanceof Partition folder)) {
+      return true;
+    }
+    byte[] value = folder.value();
+    if (value == null) {
+      return false;
+    }
+    Strings cell = new Strings();
+    cell.add(value, 0, value.length);
+    return judges.get(condition).numberOf(cell, 0) == Condition.MET;
   }
 
   /** Reads one section of a file. */

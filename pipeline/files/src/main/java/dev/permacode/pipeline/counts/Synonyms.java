@@ -202,8 +202,11 @@ public enum Synonyms {
   }
 
   private static boolean someKindRespells(byte @Nullable [] name) {
-    return name != null
-        && KINDS.stream().anyMatch(kind -> !Arrays.equals(kind.nameOfGroup(name), name));
+    return KINDS.stream().anyMatch(kind -> kind.respells(name));
+  }
+
+  private boolean respells(byte @Nullable [] name) {
+    return name != null && !Arrays.equals(nameOfGroup(name), name);
   }
 
   /** Refuses two names that differ, if they may be one group. */
@@ -218,12 +221,13 @@ public enum Synonyms {
 
   /**
    * Refuses a column of integers that has one in another spelling, as pandas makes of them beside a
-   * null. Its file would not have the name that other days' have, so a glob would miss it.
+   * null. Its group would not have the name that other days' have, so a glob or SQL would miss it.
    */
-  void checkIntegers(Collection<String> stems) {
-    if (this != UNSAID) {
+  void checkIntegers(List<byte @Nullable []> names, String option) {
+    if (this != UNSAID || names.parallelStream().noneMatch(INTEGER::respells)) {
       return;
     }
+    List<String> stems = names.parallelStream().map(Label::stemOf).toList();
     List<String> integers =
         stems.stream()
             .filter(
@@ -234,8 +238,8 @@ public enum Synonyms {
         if (!INTEGER.groupOf(stem).equals(stem)) {
           throw PermacodeException.invalid(
               ("Most groups are integers, and '%s' is not in the usual spelling, which other days"
-                      + " may have. Name them as integers with --as integer, or as they are with --as bytes.")
-                  .formatted(GroupName.label(stem)));
+                      + " may have. Name them as integers with %2$sinteger, or as they are with %2$sbytes.")
+                  .formatted(GroupName.label(stem), option));
         }
       }
     }

@@ -8,12 +8,22 @@
  * call, or be unmounted for a leader's whole run, which then sees an empty folder that takes
  * writes. A listing is no picture of one moment. The operator resumes after the least code that
  * is accepted. There is one dictionary, so nothing is carried from one entry to the next.
+ *
+ * With MOVES, the second leader is a copy at other addresses. It starts stopped, and neither
+ * deletes the other's entries. With HOLDS there is one leader, and an import holds loads once,
+ * until the operator ends that.
  */
 #ifndef VERSIONS
 #define VERSIONS 3
 #endif
 #ifndef STARTS
 #define STARTS 2
+#endif
+#ifndef MOVES
+#define MOVES 0
+#endif
+#ifndef HOLDS
+#define HOLDS 0
 #endif
 #define SLOTS 3
 
@@ -26,6 +36,10 @@ mtype = {
   least_code,    /* a resume goes on above the witness's highest code */
   no_fork,       /* and keeps no code up to there from a version that the entry doesn't know */
   only_replaced, /* a leader deletes only the entries that it judged before it wrote */
+  heed_kin,      /* a relative's entry is judged, whenever it was written */
+  kin_again,     /* and the second listing looks for those too */
+  hold_written,  /* an import begins only once the witness has its hold */
+  hold_stays,    /* a resume that lifts a stop leaves the hold */
   barrier        /* a leader that has been replaced stops nothing */
 }
 #define RULE(rule) (WITHOUT != rule)
@@ -38,10 +52,13 @@ typedef History {
   byte resume;   /* the bit of its last resume */
   byte retired;  /* its size at that */
   bit stopped;
+  byte hold;     /* 0 before it, then HELD, then ENDED */
   bit forked;    /* by its last listing */
   byte least     /* the highest code that it knows to be lost */
 };
-typedef Entry { byte versions; byte size; byte known /* with those that it has given up */ };
+#define HELD 1
+#define ENDED 2
+typedef Entry { bit place; byte hold; byte versions; byte size; byte known /* with those that it has given up */ };
 
 History history[2];
 History snapshot;
@@ -67,6 +84,7 @@ byte confirmed;    /* a bit for each code */
 byte made;
 byte starts;
 bit wentBack;
+byte holdTold;     /* as the importer and the operator know it */
 hidden byte k;
 
 #define me _pid
@@ -74,6 +92,9 @@ hidden byte k;
 #define BIT(n) (1 << (n))
 #define IS(set, n) ((set) & BIT(n))
 #define H history[me]
+#define PLACE (MOVES * me)
+#define IS_KIN(slot) (IS(present, slot) && entry[slot].place != PLACE)
+#define IS_HEEDED(slot) (IS(present, slot) && (RULE(heed_kin) || !IS_KIN(slot) || H.stopped || !vouched[me]))
 #define CLASH(e, v) (v < VERSIONS && IS(H.versions & ~e.known, v) && codeOf[v % VERSIONS] != 0 && codeOf[v % VERSIONS] <= e.size)
 #define FORKS(e) (RULE(no_fork) && (CLASH(e, 0) || CLASH(e, 1) || CLASH(e, 2) || CLASH(e, 3)))
 #define GIVEN_UP(e) (H.resume != 0 && e.size <= H.retired && !(e.versions & H.resume) && !FORKS(e))
@@ -82,12 +103,14 @@ hidden byte k;
 
 inline copy(to, from) {
   to.versions = from.versions; to.size = from.size; to.resume = from.resume;
-  to.retired = from.retired; to.stopped = from.stopped; to.least = from.least; to.forked = 0
+  to.retired = from.retired; to.stopped = from.stopped; to.least = from.least; to.forked = 0;
+  to.hold = from.hold
 }
 
 inline endRound() {
   step[me] = idle; cursor[me] = 0; before[me] = 0; after[me] = 0; own[me] = 0;
-  written[me].versions = 0; written[me].size = 0; written[me].known = 0; heard[me] = 0
+  written[me].versions = 0; written[me].size = 0; written[me].known = 0; heard[me] = 0;
+  written[me].hold = 0
 }
 
 inline begin() {
@@ -98,7 +121,8 @@ inline begin() {
 
 inline remove(slot) {
   present = present & ~BIT(slot);
-  entry[slot].versions = 0; entry[slot].size = 0; entry[slot].known = 0
+  entry[slot].versions = 0; entry[slot].size = 0; entry[slot].known = 0;
+  entry[slot].place = 0; entry[slot].hold = 0
 }
 
 /* No name is used twice, so a slot stays empty while any listing has it. */
@@ -119,7 +143,8 @@ inline confirm(set) {
 inline write(slot) {
   present = present | BIT(slot); own[me] = BIT(slot);
   entry[slot].versions = written[me].versions; entry[slot].size = written[me].size;
-  entry[slot].known = written[me].known;
+  entry[slot].known = written[me].known; entry[slot].hold = written[me].hold;
+  entry[slot].place = PLACE;
   step[me] = checking
 }
 
@@ -127,12 +152,12 @@ active [2] proctype leader() {
   do
   :: d_step { IS(runs, me) && !IS(deposed, me) && !wentBack -> copy(snapshot, H) }
   :: atomic {
-       starts < STARTS ->
+       starts < STARTS && !(HOLDS && me == 1) ->
        if
        :: IS(runs, me) && !IS(deposed, me)
-       :: IS(runs, other) && !IS(deposed, other) && !wentBack ->
+       :: IS(runs, other) && !IS(deposed, other) && !wentBack && !MOVES ->
           copy(H, history[other]); deposed = deposed | BIT(other)
-       :: copy(H, snapshot); wentBack = 1
+       :: copy(H, snapshot); wentBack = 1; H.stopped = H.stopped || PLACE
        :: else -> goto refused
        fi;
        if
@@ -143,7 +168,13 @@ active [2] proctype leader() {
 refused: skip
      }
   :: d_step {
-       vouched[me] && !H.stopped && MAY_COMMIT ->
+       HOLDS && vouched[me] && !H.stopped && !IS(deposed, me) && H.hold == 0 && holdTold == 0 ->
+       H.hold = HELD; holdTold = (RULE(hold_written) -> 0 : HELD)
+     }
+  :: d_step { !H.stopped && !IS(deposed, me) && H.hold == HELD -> H.hold = ENDED; holdTold = ENDED }
+  :: d_step {
+       vouched[me] && !H.stopped && H.hold != HELD && MAY_COMMIT ->
+       assert(holdTold != HELD);
        H.versions = H.versions | BIT(made); H.size++; codeOf[made] = H.size; made++;
        if :: !RULE(write_first) -> confirm(H.versions) :: else fi
      }
@@ -152,7 +183,8 @@ refused: skip
        H.resume = BIT(made); H.versions = H.versions | H.resume; made++;
        H.size = (RULE(least_code) && H.least > H.size -> H.least : H.size);
        H.retired = (H.least > H.size -> H.least : H.size);
-       H.stopped = 0; H.least = 0
+       H.stopped = 0; H.least = 0;
+       H.hold = (H.hold == HELD && !RULE(hold_stays) -> ENDED : H.hold)
      }
 
   /* The witness fails a call, after the write has landed. */
@@ -168,7 +200,12 @@ refused: skip
        before[me] = before[me] | IS(present, k);
        heard[me] = heard[me] | entry[k].versions;
        if
-       :: IS(present, k) && LACKS(entry[k]) && RULE(judge) ->
+       :: entry[k].hold == HELD && H.hold == 0 && !IS(deposed, me) ->
+          assert(wentBack); H.stopped = 1; H.hold = HELD
+       :: else
+       fi;
+       if
+       :: IS_HEEDED(k) && LACKS(entry[k]) && RULE(judge) ->
           if
           :: IS(deposed, me) && RULE(barrier) -> endRound()
           :: else ->
@@ -187,7 +224,7 @@ refused: skip
        :: before[me] == 0 -> endRound()
        :: before[me] != 0 && H.stopped -> vouched[me] = 1; endRound()
        :: else ->
-          written[me].versions = H.versions; written[me].size = H.size;
+          written[me].versions = H.versions; written[me].size = H.size; written[me].hold = H.hold;
           written[me].known = H.versions | (heard[me] & ~written[me].known -> 0 : written[me].known);
           heard[me] = 0;
           cursor[me] = 0; step[me] = writing
@@ -198,13 +235,15 @@ refused: skip
   :: d_step { step[me] == writing && IS_FREE(2) -> write(2) }
   :: d_step {
        step[me] == checking && cursor[me] < SLOTS ->
-       after[me] = after[me] | IS(present, cursor[me]); cursor[me]++
+       k = cursor[me]; cursor[me]++;
+       after[me] = after[me] | IS((IS_KIN(k) && !RULE(kin_again) -> before[me] : present), k)
      }
   :: d_step {
        step[me] == checking && cursor[me] == SLOTS ->
        if
        :: after[me] == (before[me] | own[me]) || !RULE(read_again) ->
-          vouched[me] = 1; confirm(written[me].versions); step[me] = deleting
+          vouched[me] = 1; confirm(written[me].versions); step[me] = deleting;
+          holdTold = (holdTold == 0 -> written[me].hold : holdTold)
        :: else -> before[me] = own[me]; step[me] = deleting
        fi
      }
@@ -212,7 +251,7 @@ refused: skip
        step[me] == deleting ->
        for (k : 0 .. SLOTS - 1) {
          if
-         :: IS(before[me], k) || (!RULE(only_replaced) && !IS(own[me], k)) -> remove(k)
+         :: (IS(before[me], k) && !IS_KIN(k)) || (!RULE(only_replaced) && !IS(own[me], k)) -> remove(k)
          :: else
          fi
        }

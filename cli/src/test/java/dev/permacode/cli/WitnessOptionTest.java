@@ -59,6 +59,9 @@ class WitnessOptionTest {
       assertThat(load(address, "banana", "--timeout", 300).succeeded().out()).isEqualTo("1\n");
       stop(node);
     }
+    // So it is if the node had another first seed then.
+    Path witnesses = folder.resolve("state/permacode/witness");
+    Files.move(witnesses.resolve(address.replace(':', '-')), witnesses.resolve("127.0.0.1-1"));
     try (Cli.Running node = start("snapshot")) {
       load(address, "cherry", "--timeout", 300).failed(1, "the witness", "codes up to 1");
       stop(node);
@@ -80,7 +83,7 @@ class WitnessOptionTest {
 
   @Test
   void aNamedOneIsRememberedAndOnlyResumeChangesIt() throws Exception {
-    Path witness = folder.resolve("witness");
+    Path witness = Files.createDirectory(folder.resolve("witness"));
     try (TestCluster cluster = TestCluster.of(1, "--witness", witness)) {
       Cli cli = stranger(cluster.address());
       cli.run("create", "d", "--replicas", 1, "--shards", 1).succeeded();
@@ -99,8 +102,36 @@ class WitnessOptionTest {
       cli.run("resume", "--nothing-lost").succeeded();
       assertThat(load(cluster.address(), "banana").succeeded().out()).isEqualTo("2\n");
     }
-    // Another cluster's witness stops no new folder.
-    TestCluster.of(1, "--witness", witness).close();
+    // The new folder may stand in the place of the one that this cluster has lost.
+    Path fresh = folder.resolve("fresh");
+    try {
+      Cli.in(folder)
+          .run(
+              "cluster",
+              "start",
+              "--dir",
+              fresh,
+              "--nodes",
+              1,
+              "--node-memory",
+              "256m",
+              "--no-worker",
+              "--witness",
+              witness)
+          .failed(1, "knows a cluster", "init --confirm");
+    } finally {
+      Cli.in(folder).run("cluster", "stop", "--dir", fresh).succeeded();
+    }
+  }
+
+  @Test
+  void initIsRefusedWhileANamedOnesFolderIsNotThere() throws Exception {
+    Path witness = folder.resolve("witness");
+    try (Cli.Running _ = Cli.in(folder).start(node("n"), "--witness", witness)) {
+      stranger(address).run("init", "--timeout", 300).failed(1, "is not there");
+      Files.createDirectory(witness);
+      stranger(address).run("init", "--timeout", 300).succeeded();
+    }
   }
 
   @Test

@@ -1,9 +1,12 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.pipeline.support.UsageException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,7 +44,7 @@ final class ResumeCommand extends ClientCommand {
           "With DICT: give up a lost 'alter' too, and go on under the rule that survives.")
   boolean oldRule;
 
-  record Report(String dictionary, long version, long retired, long size) {}
+  record Report(String dictionary, long version, long retired, long size, boolean held) {}
 
   @Override
   void checkUsage() {
@@ -57,26 +60,25 @@ final class ResumeCommand extends ClientCommand {
     if (name != null && after != null) {
       String dictionary = name;
       long code = after;
-      Report report =
-          report(
-              dictionary,
-              cluster.firstAnswer(
-                  () ->
-                      oldRule
-                          ? permacode.resumeUnderOldRule(dictionary, code)
-                          : permacode.resume(dictionary, code)));
+      Version version =
+          cluster.firstAnswer(
+              () ->
+                  oldRule
+                      ? permacode.resumeUnderOldRule(dictionary, code)
+                      : permacode.resume(dictionary, code));
+      Report report = report(dictionary, version, stillHeld(permacode));
       printer.print(report, describe(report));
     } else if (name != null) {
       String dictionary = name;
       Version newest = cluster.firstAnswer(() -> permacode.resume(dictionary));
       printer.print(
-          report(dictionary, newest),
+          report(dictionary, newest, List.of()),
           "%s takes loads, and new codes start above %d.".formatted(dictionary, newest.size()));
     } else {
+      Map<String, Version> resumed = cluster.firstAnswer(permacode::resumeWithNothingLost);
+      List<String> held = stillHeld(permacode);
       List<Report> reports =
-          cluster.firstAnswer(permacode::resumeWithNothingLost).entrySet().stream()
-              .map(it -> report(it.getKey(), it.getValue()))
-              .toList();
+          resumed.entrySet().stream().map(it -> report(it.getKey(), it.getValue(), held)).toList();
       printer.print(
           reports,
           reports.isEmpty()
@@ -85,12 +87,36 @@ final class ResumeCommand extends ClientCommand {
     }
   }
 
-  private static Report report(String dictionary, Version version) {
-    return new Report(dictionary, version.version(), version.retired(), version.size());
+  private static List<String> stillHeld(Permacode permacode) {
+    try {
+      return permacode.list().stream()
+          .filter(it -> it.state() == DictionaryInfo.State.HELD)
+          .map(DictionaryInfo::name)
+          .toList();
+    } catch (PermacodeException e) {
+      throw new PermacodeException(
+          PermacodeException.Kind.OUTCOME_UNKNOWN,
+          "It was resumed, but loads may still be held: see 'permacode list'. " + e.getMessage(),
+          e);
+    }
+  }
+
+  private static Report report(String dictionary, Version version, List<String> held) {
+    return new Report(
+        dictionary,
+        version.version(),
+        version.retired(),
+        version.size(),
+        held.contains(dictionary));
   }
 
   private static String describe(Report report) {
-    return "%s takes loads. Version %d retired %d unused codes, and new ones start above %d."
-        .formatted(report.dictionary(), report.version(), report.retired(), report.size());
+    String codes =
+        "Version %d retired %d unused codes, and new ones start above %d."
+            .formatted(report.version(), report.retired(), report.size());
+    return (report.held()
+            ? "%1$s is not stopped, but its loads are still held after an import or a restore. %2$s Once it has every code that is in use, run 'permacode resume %1$s'."
+            : "%1$s takes loads. %2$s")
+        .formatted(report.dictionary(), codes);
   }
 }

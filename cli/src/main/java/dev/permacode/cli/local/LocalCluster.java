@@ -74,7 +74,9 @@ public final class LocalCluster {
       for (LocalNode node : down) {
         launches.add(node.launch(settings.arguments(node.index())));
       }
-      return new Startup(this, settings, launches, before.equals(Settings.NONE));
+      boolean isSurelyNew =
+          before.equals(Settings.NONE) && !settings.nodeOptions().containsKey("--witness");
+      return new Startup(this, settings, launches, isSurelyNew);
     }
   }
 

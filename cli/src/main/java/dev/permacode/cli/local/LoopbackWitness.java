@@ -7,9 +7,7 @@ import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.server.witness.LocationStore;
 import dev.permacode.server.witness.Witness;
-import dev.permacode.store.LocalFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +44,7 @@ public final class LoopbackWitness {
       throw new UsageException(
           "Can't keep the witness in %s: %s.%s".formatted(folder, FileErrors.reason(e), WAYS_OUT));
     }
-    return Witness.byDefault(new LocationStore(new LocalFile(folder)), () -> hasAMember(folder));
+    return Witness.byDefault(new SeedFolders(folder), () -> hasAMember(folder));
   }
 
   /** Forgets the folders that are gone. */

@@ -26,7 +26,8 @@ public final class ScratchCluster implements AutoCloseable {
   /** Returns the cluster's address once loads can commit. */
   public String start(int nodes, Size nodeMemory) throws IOException, InterruptedException {
     boolean tls = Files.exists(folder.resolve(Settings.CREDENTIALS));
-    Map<String, String> options = Map.of("--witness", folder.resolve("witness").toString());
+    Map<String, String> options =
+        Map.of("--witness", Files.createDirectories(folder.resolve("witness")).toString());
     Startup startup = cluster.start(new Wishes(nodes, null, nodeMemory, options, tls));
     startup.awaitReady(LocalCluster.START_TIMEOUT);
     return startup.address();

@@ -10,7 +10,8 @@ public record StoredDropped(
     @Tag(3) String name,
     @Tag(4) long highestCode,
     @Tag(5) boolean wasStopped,
-    @Tag(6) StoredAlteredRule rule) {
+    @Tag(6) StoredAlteredRule rule,
+    @Tag(value = 7, since = 5) boolean wasFreshRestore) {
   static StoredDropped of(Dropped it) {
     return new StoredDropped(
         it.dictionary(),
@@ -18,10 +19,12 @@ public record StoredDropped(
         it.name(),
         it.highestCode(),
         it.wasStopped(),
-        StoredAlteredRule.of(it.rule()));
+        StoredAlteredRule.of(it.rule()),
+        it.wasFreshRestore());
   }
 
   Dropped toDropped() {
-    return new Dropped(dictionary, origin, name, highestCode, wasStopped, rule.toAlteredRule());
+    return new Dropped(
+        dictionary, origin, name, highestCode, wasStopped, rule.toAlteredRule(), wasFreshRestore);
   }
 }

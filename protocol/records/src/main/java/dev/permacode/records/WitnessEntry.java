@@ -8,10 +8,14 @@ import java.util.List;
  *
  * @param lost what earlier entries said, and the catalog lacks or has forked from. It is carried on
  *     until an operator has given it up.
- * @param apart copies or originals of this cluster that have run beside it, and so go their own way
+ * @param apart only from format 4, which passed over these relatives' entries. It is ignored.
  */
 public record WitnessEntry(
     @Tag(1) List<Reached> dictionaries, @Tag(2) List<Reached> lost, @Tag(3) long[] apart) {
+  public WitnessEntry(List<Reached> dictionaries, List<Reached> lost) {
+    this(dictionaries, lost, new long[0]);
+  }
+
   /**
    * A dictionary's newest version and rule.
    *
@@ -20,6 +24,8 @@ public record WitnessEntry(
    *     strings in all of their versions.
    * @param origin as in its spec
    * @param isDropped whether this is only kept for a catalog from before that, or a restore
+   * @param isHeld whether its loads were held. Only a later version ends that.
+   * @param isFreshRestore whether it came from a backup, and has not been resumed since
    */
   public record Reached(
       @Tag(1) long dictionary,
@@ -30,16 +36,30 @@ public record WitnessEntry(
       @Tag(6) List<Era> eras,
       @Tag(7) long origin,
       @Tag(8) int renames,
-      @Tag(9) boolean isDropped) {
+      @Tag(9) boolean isDropped,
+      @Tag(value = 10, since = 5) boolean isHeld,
+      @Tag(value = 11, since = 5) boolean isFreshRestore) {
     public Reached asDropped() {
-      return new Reached(dictionary, name, head, rule, resumptions, eras, origin, renames, true);
+      return new Reached(
+          dictionary,
+          name,
+          head,
+          rule,
+          resumptions,
+          eras,
+          origin,
+          renames,
+          true,
+          isHeld,
+          isFreshRestore);
     }
 
     /** Of two that are in one history. */
     public boolean isAsFarAs(Reached other) {
       return head.version() >= other.head.version()
           && rule.number() >= other.rule.number()
-          && renames >= other.renames;
+          && renames >= other.renames
+          && (isHeld || !other.isHeld || head.version() > other.head.version());
     }
   }
 

@@ -98,16 +98,8 @@ class CatalogServiceTest {
 
   @Test
   void aResumeFromAnEarlierOutageGivesNoHistoryUp(@TempDir Path root) {
-    Scheduler scheduler = new SystemScheduler();
     AwaitingWordOnLoss log = new AwaitingWordOnLoss();
-    try (CatalogService service =
-        new CatalogService(
-            NodeOptions.defaults(SELF, List.of(SELF)),
-            scheduler,
-            (_, _) -> new CompletableFuture<>(),
-            new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new Budget(0))),
-            log,
-            Witness.NONE)) {
+    try (CatalogService service = leaderless(root, log)) {
       long stale = ((Reply.Resumed) resume(service, 0)).token();
       log.outage++;
       Reply again = resume(service, stale);
@@ -143,5 +135,32 @@ class CatalogServiceTest {
         new CatalogRequest.Join(
             0, new Address("joiner", 1), "", FormatLevel.newest(), List.of(seed));
     return service.answer(new Envelope(1, Envelope.ANY_NODE, 0, join), join);
+  }
+
+  @Test
+  void theAdminOfSomeDictionariesGivesNoVoterUp(@TempDir Path root) {
+    AwaitingWordOnLoss log = new AwaitingWordOnLoss();
+    try (CatalogService service = leaderless(root, log)) {
+      long token = ((Reply.Resumed) resume(service, 0)).token();
+      CatalogRequest.Resume word =
+          new CatalogRequest.Resume("users", 9, token, false, false).limited();
+      assertThatThrownBy(
+              () ->
+                  service.answer(
+                      new Envelope(Envelope.ANY_CLUSTER, Envelope.ANY_NODE, 0, word), word))
+          .hasMessageContaining("admin of the whole cluster");
+      assertThat(log.lossesAccepted).isZero();
+    }
+  }
+
+  private static CatalogService leaderless(Path root, AwaitingWordOnLoss log) {
+    Scheduler scheduler = new SystemScheduler();
+    return new CatalogService(
+        NodeOptions.defaults(SELF, List.of(SELF)),
+        scheduler,
+        (_, _) -> new CompletableFuture<>(),
+        new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new Budget(0))),
+        log,
+        Witness.NONE);
   }
 }

@@ -16,6 +16,8 @@ import dev.permacode.core.protocol.NodeRequest.Forward;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.security.Identity;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.strings.Label;
@@ -30,12 +32,14 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +131,20 @@ class PermissionsTest {
     return type.isSealed()
         ? Arrays.stream(type.getPermittedSubclasses()).flatMap(PermissionsTest::kinds).distinct()
         : Stream.of(type);
+  }
+
+  @Test
+  void aResumeTellsWhetherItsCredentialIsLimitedThoughItIsPassedOn() {
+    Limits limits = new Limits(List.of("mine"), false);
+    Identity team = new Identity("team", Role.ADMIN, Instant.MIN, Instant.MAX, limits);
+    Identity root = new Identity("root", Role.ADMIN, Instant.MIN, Instant.MAX, Limits.NONE);
+    CatalogRequest.Resume word = new CatalogRequest.Resume("mine", 1, 0, false, false);
+    CatalogRequest.Resume limited = word.from("team").limited();
+
+    assertThat(Permissions.from(root, word)).isEqualTo(word.from("root"));
+    assertThat(Permissions.from(team, word)).isEqualTo(limited);
+    assertThat(Permissions.from(team, new NodeRequest.Forward<>(word)))
+        .isEqualTo(new NodeRequest.Forward<>(limited));
   }
 
   private static Object sample(Class<?> type) throws ReflectiveOperationException {

@@ -6,6 +6,7 @@ import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
@@ -69,5 +70,13 @@ abstract class ScriptedCluster {
         IntStream.range(0, data.size())
             .mapToObj(each -> OldCatalogTest.mix(disks.get(each), data.get(each)))
             .toList());
+  }
+
+  /** Starts the disks at the addresses of these names, and returns a client of theirs. */
+  Scene.Client startAt(String prefix, List<Drive.Image> disks) {
+    List<Address> at = IntStream.range(0, 4).mapToObj(n -> new Address(prefix + n, 7000)).toList();
+    IntStream.range(0, 4).forEach(n -> cluster.addHost(at.get(n), disks.get(n), at.subList(0, 3)));
+    scene.world.runFor(A_WHILE);
+    return scene.new Client(at);
   }
 }

@@ -16,13 +16,13 @@ final class WitnessPlants {
               new Edit(LEADER, "witness.confirm(dictionary, load.version().version());", "")),
           new Plant(
               "the witness is not held against the catalog",
-              new Edit(ROUND, "new ArrayList<>(before.reached())", "new ArrayList<>()")),
+              new Edit(ROUND, "before.reachedWithKin()", "List.of()")),
           new Plant(
               "an empty folder vouches as the witness",
               new Edit(ROUND, "before.vouchesAs(identity)", "true")),
           new Plant(
               "a resume below the witness's heads is taken",
-              new Edit(ROUND, "lost.values().forEach(this::noteHighestCode);", "")),
+              new Edit(ROUND, "owed.forEach(this::noteHighestCode);", "")),
           new Plant(
               "a version that the witness lacks is called the latest",
               "test WitnessTest aVersionThatItLacksIsNotTheLatest",
@@ -32,11 +32,12 @@ final class WitnessPlants {
           new Plant(
               "the witness is not read again after a write",
               "test WitnessTest ofTwoHistoriesThatBothRunOnlyOneConfirmsACode",
-              new Edit(ROUND, "files.read(cluster, 0).names().equals(expected)", "true")),
+              new Edit(
+                  ROUND, "files.read(cluster, origin).namesWithKin().equals(expected)", "true")),
           new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
-              new Edit(ROUND, "(reached, lost,", "(reached, List.of(),")),
+              new Edit(ROUND, "entryAfter(seen, lost)", "entryAfter(seen, List.of())")),
           new Plant(
               "a catalog that is not vouched for abandons a load",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",
@@ -64,11 +65,17 @@ final class WitnessPlants {
           new Plant(
               "the witness forgets a dropped dictionary",
               "test HousekeepingTest aRestoreFromBeforeADropIsHeldToTheDroppedCodes",
-              new Edit(ROUND, "filter(standing::isDropped)", "filter(_ -> false)")),
+              new Edit(ROUND, "filter(standing::isDropped)", "filter(_ -> false)"),
+              new Edit(ROUND, "Stream.of(seen.asDropped())", "Stream.empty()")),
           new Plant(
               "a drop in an old catalog deletes files at once",
               "test HousekeepingTest aDropInAnOldCatalogDeletesNothingWhileTheNewestCanBePutBack",
               new Edit("server.replica.Drops", "isFinal || !it.wasStopped()", "true")),
+          new Plant(
+              "a dictionary that is held makes a drop final",
+              "test HoldsAndStopsTest aRestoreThatIsNotResumedDeletesNoFilesOfAStoppedDictionary",
+              new Edit(
+                  "server.replica.Drops", "Progress::takesLoads", "it -> !it.mayLackHistory()")),
           new Plant(
               "a restore goes on in its original's era",
               "test BackupTest aRestoreGoesOnAboveItsOriginalsCodesInAHistoryOfItsOwn",

@@ -7,7 +7,6 @@ import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
-import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
@@ -426,14 +425,6 @@ class WitnessTest extends ScriptedCluster {
     assertThat(operator.<Long>call(it -> load(it, IDS, "cherry"))).isEqualTo(3);
   }
 
-  /** Starts the disks at the addresses of these names, and returns a client of theirs. */
-  private Scene.Client startAt(String prefix, List<Drive.Image> disks) {
-    List<Address> at = IntStream.range(0, 4).mapToObj(n -> new Address(prefix + n, 7000)).toList();
-    IntStream.range(0, 4).forEach(n -> cluster.addHost(at.get(n), disks.get(n), at.subList(0, 3)));
-    scene.world.runFor(A_WHILE);
-    return scene.new Client(at);
-  }
-
   @Test
   void andToADictionaryThatItLacksWhole() {
     List<Drive.Image> old = scene.copyDisks();
@@ -462,18 +453,6 @@ class WitnessTest extends ScriptedCluster {
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
     call(it -> it.resume(IDS, 2));
     assertThat(load(IDS, "cherry")).isEqualTo(3);
-  }
-
-  @Test
-  void aCopyBesideItsRunningOriginalNeverStopsIt() {
-    Scene.Client copy = startAt("m", scene.copyDisks());
-    copy.call(Permacode::resumeWithNothingLost);
-    for (long code = 2; code <= 3; code++) {
-      String value = "value-" + code;
-      assertThat(copy.<Long>call(it -> load(it, IDS, "copy-" + value))).isEqualTo(code);
-      assertThat(load(IDS, value)).isEqualTo(code);
-      restore(scene.copyDisks());
-    }
   }
 
   /** The other history's own disks all say that it is the only one. */

@@ -15,14 +15,19 @@ public record Progress(
     @Tag(3) long lastAttempt,
     @Tag(4) long[] openAttempts,
     @Tag(5) boolean mayLackHistory,
-    @Tag(600) boolean isRestoring) {
+    @Tag(600) boolean isRestoring,
+    @Tag(Tag.SKIPPABLE) boolean isHeld) {
   public Progress(
       long dictionary, Head head, long lastAttempt, long[] openAttempts, boolean mayLackHistory) {
-    this(dictionary, head, lastAttempt, openAttempts, mayLackHistory, false);
+    this(dictionary, head, lastAttempt, openAttempts, mayLackHistory, false, false);
   }
 
   public Progress markedAsLackingHistory() {
-    return new Progress(dictionary, head, lastAttempt, openAttempts, true, isRestoring);
+    return new Progress(dictionary, head, lastAttempt, openAttempts, true, isRestoring, isHeld);
+  }
+
+  public boolean takesLoads() {
+    return !mayLackHistory && !isRestoring && !isHeld;
   }
 
   /**

@@ -1,10 +1,12 @@
 package dev.permacode.server.catalog;
 
+import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Dropped;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.RuleState;
+import dev.permacode.core.values.Rule;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
@@ -13,7 +15,9 @@ import dev.permacode.records.StoredAlteredRule;
 import dev.permacode.records.StoredWorker;
 import dev.permacode.records.UnfinishedRestore;
 import dev.permacode.records.VersionRecord;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /** What each command does to the catalog, under its monitor. */
@@ -124,13 +128,23 @@ final class Commands {
                 spec.name(),
                 highest,
                 state.closures.containsKey(id),
-                catalog.alteredRule(id)));
+                drop.keepsRules() ? newestRuleOf(id) : catalog.alteredRule(id),
+                drop.keepsRules() && catalog.restoredRule(id).isPresent()));
     state.logs.remove(id);
     state.closures.remove(id);
     state.holds.remove(id);
     state.backups.remove(id);
     state.restores.remove(id);
     state.attempts.values().removeIf(open -> open.dictionary() == id);
+  }
+
+  /** An alter of a stopped dictionary does not make the rule that it has lost old. */
+  private AlteredRule newestRuleOf(long id) {
+    AlteredRule own = catalog.alteredRule(id);
+    return catalog
+        .lostRule(id)
+        .map(lost -> new AlteredRule(id, Math.max(lost.number(), own.number() + 1), lost.options()))
+        .orElse(own);
   }
 
   private void list(StoredWorker worker) {
@@ -219,7 +233,7 @@ final class Commands {
     boolean endsHold = resume.endsHold() && state.holds.containsKey(resume.dictionary());
     if (closure == null
         ? log.lineage().isResumedAfter(resume.after()) && !endsHold
-        : resume.after() < closure.highestCode()) {
+        : resume.unlessStopped() || resume.after() < closure.highestCode()) {
       return;
     } else if (catalog.lostRule(resume.dictionary()).isPresent() && !resume.oldRule()) {
       return;
@@ -270,6 +284,37 @@ final class Commands {
       if (old.rule().id() != set.rule().id()) {
         state.attempts.values().removeIf(open -> open.dictionary() == set.dictionary());
       }
+      set.ifHeld().ifPresent(stamp -> takeRuleToReaders(set.dictionary(), stamp));
+    }
+  }
+
+  /** Readers go by a version's own rule. A stopped dictionary gets its version from the resume. */
+  private void takeRuleToReaders(long id, Command.SetRule.Stamp stamp) {
+    VersionLog log = state.log(id);
+    Rule rule = log.rules.now().rule();
+    if (state.holds.containsKey(id)
+        && !state.closures.containsKey(id)
+        && !catalog.isRestoring(id)
+        && !log.rules.at(log.head().version()).rule().readsLike(rule)) {
+      Command.Commit empty =
+          new Command.Commit(
+                  0,
+                  log.head(),
+                  0,
+                  new long[0],
+                  rule.id(),
+                  new int[0],
+                  new int[0],
+                  new long[0],
+                  stamp.era())
+              .with(
+                  new Command.Commit.Values(
+                      rule.id(), false, List.of(), log.rules.mostlyKnownLoads))
+              .at(Instant.ofEpochMilli(stamp.timeMillis()));
+      log.append(
+          empty,
+          new Attempt(0, id, "alter-%016x".formatted(rule.id()), 0, stamp.credential()),
+          Optional.empty());
     }
   }
 

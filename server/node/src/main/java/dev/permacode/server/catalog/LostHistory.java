@@ -6,13 +6,15 @@ import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** What people are told when a dictionary may have lost versions. */
 public final class LostHistory {
 
   /** The evidence for a dictionary that is created while no other can be resumed. */
   public static final String BORN_STOPPED =
-      "It was created while every other dictionary was stopped. Unless it takes the place of one that the catalog has lost, its highest code is 0.";
+      "It was created while every other dictionary was stopped or lost. Unless it takes the place of one that the catalog has lost, its highest code is 0.";
 
   /** The evidence for every dictionary, once an operator has had one go on without the witness. */
   public static final String WITNESS_REPLACED =
@@ -62,14 +64,33 @@ public final class LostHistory {
     }
   }
 
-  public static PermacodeException ruleRefusal(String name, AlteredRule lost, AlteredRule own) {
+  public static PermacodeException ruleRefusal(
+      String name, List<AlteredRule> lost, AlteredRule own) {
     return PermacodeException.invalid(
         """
         The catalog has lost an alter of '%1$s', and under the old rule an id could get a second code.
-        The lost rule: %2$s
+        %2$s
         The old rule: %3$s
-        Bring the lost one back with 'permacode alter %1$s', and resume again. To give it up, resume %1$s with --after and --old-rule."""
-            .formatted(name, show(lost), show(own)));
+        %4$s, resume %1$s with --after and --old-rule."""
+            .formatted(
+                name,
+                lost.stream()
+                    .map(it -> "The lost rule: " + show(it))
+                    .collect(Collectors.joining("\n")),
+                show(own),
+                (lost.size() == 1
+                        ? "Bring the lost one back with 'permacode alter %s', and resume again. To give it up"
+                        : "Its original and its restores differ, so set the right rule with 'permacode alter %s'. Then, to give up the rest")
+                    .formatted(name)));
+  }
+
+  /** Voters and the witness belong to the whole cluster. */
+  public static void requireRightToGiveUp(String what, CatalogRequest.Resume word) {
+    if (word.isLimited()) {
+      throw PermacodeException.denied(
+          "This would give up %s for every dictionary, and the credential given is only for some. Ask an admin of the whole cluster."
+              .formatted(what));
+    }
   }
 
   private static String show(AlteredRule rule) {
@@ -89,6 +110,12 @@ public final class LostHistory {
                 surviving.version(),
                 surviving.size(),
                 nextStep(name, mayGoBack)));
+  }
+
+  /** For a catalog that has no dictionary to stop. */
+  public static String withNoDictionary(String evidence) {
+    return "New dictionaries %s. %s Put back the newest folders. Or give those up for good: create or restore a dictionary, and run 'permacode resume DICT --after CODE'."
+        .formatted(STOPPED, evidence);
   }
 
   /** For a catalog that has no leader, and so names no dictionary. */

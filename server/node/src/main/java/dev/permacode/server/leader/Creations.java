@@ -70,7 +70,9 @@ final class Creations {
               ? wanted
               : wanted.withShards(Placer.defaultShards(Math.max(members.size(), eligible.size())));
       Layout layout = Placer.initial(spec, members);
-      shardRoom.admit(layout, () -> add(command.apply(layout), lacksWitness || !stopped.isEmpty()));
+      boolean startsStopped =
+          lacksWitness || !stopped.isEmpty() || witness.lossOfEveryDictionary().isPresent();
+      shardRoom.admit(layout, () -> add(command.apply(layout), startsStopped));
       pulses.hurry();
     }
     Layout made =

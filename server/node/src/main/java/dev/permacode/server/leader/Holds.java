@@ -11,7 +11,7 @@ import java.util.Optional;
 
 /** Holds a dictionary's loads for an import, and tells writers why they can't begin. */
 final class Holds {
-  private static final String IMPORTED =
+  static final String IMPORTED =
       "Codes were imported, and the old system may have given more since.";
 
   private Holds() {}

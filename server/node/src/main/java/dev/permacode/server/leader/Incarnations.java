@@ -4,46 +4,68 @@ import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Dropped;
 import dev.permacode.records.WitnessEntry.Reached;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * How far the other dictionaries of one origin have come: its original, and its other restores.
  * Their codes and rules are in use, so a resume answers for them as for lost history.
+ *
+ * @param rules all that no alter has replaced, and no resume has answered for
  */
-record Incarnations(long highestCode, Optional<AlteredRule> newestRule) {
-  static final Incarnations NONE = new Incarnations(0, Optional.empty());
+record Incarnations(long highestCode, List<AlteredRule> rules) {
+  static final Incarnations NONE = new Incarnations(0, List.of());
 
-  static Incarnations besides(DictionarySpec spec, List<Reached> witnessed, List<Dropped> dropped) {
-    return Stream.concat(
-            witnessed.stream()
-                .filter(it -> it.origin() == spec.origin() && it.dictionary() != spec.id())
-                .map(
-                    it ->
-                        new Incarnations(it.head().size(), Optional.of(it.rule().toAlteredRule()))),
-            dropped.stream()
-                .filter(it -> it.origin() == spec.origin())
-                .map(it -> new Incarnations(it.highestCode(), Optional.of(it.rule()))))
-        .reduce(NONE, Incarnations::and);
+  private record One(long highestCode, AlteredRule rule, boolean isFreshRestore) {
+    /** A restore counts alters on from its backup's. Only its resume passes the others' numbers. */
+    boolean replaces(One other) {
+      return rule.number() > other.rule.number()
+          && (!isFreshRestore || rule.dictionary() == other.rule.dictionary());
+    }
   }
 
-  private Incarnations and(Incarnations other) {
+  /** Of one cluster. Two clusters count their alters apart. */
+  static Incarnations besides(DictionarySpec spec, List<Reached> witnessed, List<Dropped> dropped) {
+    List<One> all =
+        Stream.concat(
+                witnessed.stream()
+                    .filter(it -> it.origin() == spec.origin() && it.dictionary() != spec.id())
+                    .map(
+                        it ->
+                            new One(
+                                it.head().size(), it.rule().toAlteredRule(), it.isFreshRestore())),
+                dropped.stream()
+                    .filter(it -> it.origin() == spec.origin())
+                    .map(it -> new One(it.highestCode(), it.rule(), it.wasFreshRestore())))
+            .toList();
+    return new Incarnations(
+        all.stream().mapToLong(One::highestCode).max().orElse(0),
+        all.stream()
+            .filter(it -> all.stream().noneMatch(other -> other.replaces(it)))
+            .map(One::rule)
+            .toList());
+  }
+
+  Incarnations and(Incarnations other) {
     return new Incarnations(
         Math.max(highestCode, other.highestCode),
-        other.ruleNumber() > ruleNumber() ? other.newestRule : newestRule);
+        Stream.concat(rules.stream(), other.rules.stream()).toList());
   }
 
   long ruleNumber() {
-    return newestRule.map(AlteredRule::number).orElse(0L);
+    return rules.stream().mapToLong(AlteredRule::number).max().orElse(0);
   }
 
-  /** Theirs, if it came after the one that the dictionary began with, and has not been repeated. */
-  Optional<AlteredRule> ruleLackedBy(AlteredRule first, AlteredRule present) {
-    return newestRule.filter(
-        it ->
-            it.number() >= first.number()
-                && !it.options().equals(first.options())
-                && !it.options().equals(present.options()));
+  /** Theirs that came after the one that the dictionary began with, unless it has just that now. */
+  List<AlteredRule> rulesLackedBy(AlteredRule first, AlteredRule present) {
+    Map<String, AlteredRule> later = new LinkedHashMap<>();
+    rules.stream()
+        .filter(it -> it.number() >= first.number() && !it.options().equals(first.options()))
+        .forEach(it -> later.putIfAbsent(it.options(), it));
+    return later.keySet().stream().allMatch(present.options()::equals)
+        ? List.of()
+        : List.copyOf(later.values());
   }
 }

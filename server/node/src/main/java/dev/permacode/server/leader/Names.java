@@ -54,10 +54,16 @@ final class Names {
     awaitCurrentCatalog();
     if (catalog.has(id) || !catalog.hasEverHad(id)) {
       catalog.requireNamed(id, request.name());
-      office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id)));
+      // A cluster that can't yet keep a lost rule refuses the command.
+      boolean keepsRules = catalog.mayUseFormat(5) || catalog.lostRule(id).isPresent();
+      office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), keepsRules));
       pulses.hurry();
-      // This round records the drop.
-      witness.checkIfMissing();
+    }
+    // This round records the drop.
+    if (witness.checkIfMissing()
+        && catalog.topology().dropped().stream()
+            .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
+      throw witness.whyLoadsWait();
     }
   }
 

@@ -40,14 +40,27 @@ final class Resumptions {
     this.pulses = pulses;
   }
 
+  /** One that would only end a hold, or that repeats the last, gives nothing up. */
+  boolean isWordOnALoss(long dictionary, CatalogRequest.Resume request) {
+    return !request.onlyHeld()
+        && (request.nothingLost()
+            || catalog.closure(dictionary).isPresent()
+            || (catalog.hold(dictionary).isEmpty()
+                && !catalog.lineage(dictionary).isResumedAfter(request.after())));
+  }
+
   /**
-   * The catalog must be current, and the nodes heard. A witness that is missing is given up too.
+   * It lifts a stop or ends a hold, and never both. The catalog must be current, and the nodes
+   * heard. A witness that is missing is given up too.
    */
   Reply.Resumed resume(
       Layout layout,
       CatalogRequest.Resume request,
       boolean witnessIsMissing,
       Incarnations elsewhere) {
+    if (witnessIsMissing) {
+      LostHistory.requireRightToGiveUp("the missing witness", request);
+    }
     if (request.nothingLost()) {
       pulses.sightings.refuseIfChangesAreLost();
     }
@@ -55,7 +68,15 @@ final class Resumptions {
     Optional<Closure> closure = catalog.closure(dictionary);
     Lineage before = catalog.lineage(dictionary);
     long after = request.after(before.head());
-    boolean endsHold = !request.nothingLost() && catalog.hold(dictionary).isPresent();
+    List<AlteredRule> lostRules = lostRules(dictionary, elsewhere);
+    // The repeat of a word that has lifted a stop finds none.
+    boolean isNewWord = request.onlyHeld() || !before.isResumedAfter(after) || !lostRules.isEmpty();
+    boolean endsHold =
+        catalog.hold(dictionary).isPresent()
+            && closure.isEmpty()
+            && !witnessIsMissing
+            && !request.nothingLost()
+            && isNewWord;
     if (request.onlyHeld() && (closure.isPresent() || !endsHold)) {
       catalog.refuseIfClosed(dictionary);
       return Reply.Resumed.as(newest(layout.spec(), before.head()));
@@ -67,13 +88,8 @@ final class Resumptions {
               pulses.sightings.highestLostCode(dictionary));
       LostHistory.requireAbove(Math.max(highest, elsewhere.highestCode()), request.name(), after);
       LostHistory.requireSizeCovered(request, layout.spec(), before.head());
-      AlteredRule own = catalog.alteredRule(dictionary);
-      Optional<AlteredRule> lostRule =
-          catalog
-              .lostRule(dictionary)
-              .or(() -> elsewhere.ruleLackedBy(catalog.restoredRule(dictionary).orElse(own), own));
-      if (lostRule.isPresent() && !request.oldRule()) {
-        throw LostHistory.ruleRefusal(request.name(), lostRule.get(), own);
+      if (!lostRules.isEmpty() && !request.oldRule()) {
+        throw LostHistory.ruleRefusal(request.name(), lostRules, catalog.alteredRule(dictionary));
       }
       requireEveryShard(layout, before.head());
       long token =
@@ -102,7 +118,8 @@ final class Resumptions {
               endsHold,
               office.scheduler.now().toEpochMilli(),
               request.credential(),
-              elsewhere.ruleNumber()));
+              elsewhere.ruleNumber(),
+              endsHold && catalog.mayUseFormat(5)));
       pulses.hurry();
       awaitNodes(dictionary);
     }
@@ -111,6 +128,15 @@ final class Resumptions {
     }
     List<Lineage.Resumption> all = catalog.lineage(dictionary).resumptions();
     return Reply.Resumed.as(catalog.version(dictionary, all.getLast().version()));
+  }
+
+  private List<AlteredRule> lostRules(long dictionary, Incarnations elsewhere) {
+    AlteredRule own = catalog.alteredRule(dictionary);
+    return catalog
+        .lostRule(dictionary)
+        .map(List::of)
+        .orElseGet(
+            () -> elsewhere.rulesLackedBy(catalog.restoredRule(dictionary).orElse(own), own));
   }
 
   private Version newest(DictionarySpec spec, Head head) {

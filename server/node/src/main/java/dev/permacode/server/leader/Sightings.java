@@ -172,6 +172,7 @@ final class Sightings {
   List<String> lostDictionaries() {
     return lost.values().stream()
         .flatMap(List::stream)
+        .filter(it -> !catalog.topology().isDropped(it.dictionary(), it.head()))
         .map(Sighting::dictionary)
         .distinct()
         .filter(dictionary -> !catalog.has(dictionary))

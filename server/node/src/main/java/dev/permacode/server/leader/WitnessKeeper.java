@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostHistory;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
@@ -126,7 +127,7 @@ final class WitnessKeeper {
             + " damaged, so a restore of the disks would not show. Mount it, or start every node with"
             + " the --witness that the cluster had. If that is lost, or you have moved the cluster or"
             + " changed its witness, run 'permacode resume --nothing-lost'. After a restore, run"
-            + " 'permacode resume DICT --after CODE' instead.")
+            + " 'permacode resume DICT --after CODE' instead, on a dictionary that is not held.")
         .formatted(witness);
   }
 
@@ -285,11 +286,28 @@ final class WitnessKeeper {
 
   /** Those that are dropped or lost, and for a fresh restore those of any cluster. */
   Incarnations incarnationsBesides(DictionarySpec spec) {
-    List<Reached> seen =
-        catalog.restoredRule(spec.id()).isPresent()
-            ? witness.files().map(WitnessFiles::ofEveryCluster).orElse(List.of())
-            : round.carried();
-    return Incarnations.besides(spec, seen, catalog.topology().dropped());
+    Incarnations all = Incarnations.besides(spec, round.carried(), catalog.topology().dropped());
+    WitnessFiles files = witness.files().orElse(null);
+    if (files != null && catalog.restoredRule(spec.id()).isPresent()) {
+      long own = office.consensus.identity();
+      for (WitnessFiles.Contents each : files.ofEveryCluster()) {
+        files
+            .damageBeyond(own, each)
+            .ifPresent(
+                damage -> {
+                  throw PermacodeException.invalid(damage);
+                });
+        if (each.cluster() != own && !(witness.isNamed() && catalog.wasOnce(each.cluster()))) {
+          all = all.and(Incarnations.besides(spec, each.reached(), List.of()));
+        }
+      }
+    }
+    return all;
+  }
+
+  /** By the last check. */
+  Optional<String> lossOfEveryDictionary() {
+    return round.lossOfEveryDictionary();
   }
 
   /** Tries the witness first, since an idle leader doesn't. */
@@ -298,6 +316,9 @@ final class WitnessKeeper {
       return status.get();
     }
     Outcome outcome = check();
-    return status.get().withWitness(outcome.state(), outcome.trouble());
+    ClusterStatus all = status.get().withWitness(outcome.state(), outcome.trouble());
+    return lossOfEveryDictionary()
+        .map(loss -> all.withWitness(outcome.state(), LostHistory.withNoDictionary(loss)))
+        .orElse(all);
   }
 }

@@ -3,17 +3,18 @@ package dev.permacode.server.leader;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
+import dev.permacode.records.Hold;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Fork;
-import dev.permacode.server.witness.Kin;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
 import dev.permacode.server.witness.WitnessFiles.Contents;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,9 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Holds the catalog against the witness, and then writes down how far it is: read, judge, write,
@@ -40,7 +41,6 @@ final class WitnessRound {
   private final Standing standing;
   private final Optional<WitnessFiles> place;
 
-  private final Kin kin = new Kin();
   private final Set<Long> missed = new HashSet<>();
 
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
@@ -75,34 +75,36 @@ final class WitnessRound {
     long identity = catalog.witness();
     long origin = witness.isNamed() ? catalog.origin() : 0;
     while (true) {
-      Contents before = files.read(cluster, origin);
-      List<Reached> seen = new ArrayList<>(before.reached());
-      seen.addAll(kin.toAnswerFor(before, catalog.isAnyOpen()));
+      Contents before = files.readWithSoundKin(cluster, origin);
+      List<Reached> seen = before.reachedWithKin();
       List<Reached> lost = judge(before, seen);
 
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return false;
-      } else if (!catalog.isAnyOpen() && !catalog.topology().layouts().isEmpty()) {
+      }
+      boolean goesOn =
+          catalog.isAnyOpen() || (catalog.topology().layouts().isEmpty() && losses.isEmpty());
+      if (!goesOn && before.reached().stream().noneMatch(this::isDroppedSince)) {
         // This catalog may yet be put aside, or be the one that another has left behind.
         tell.accept(standing.furthestHeld(before.reached()));
         return true;
       }
-      List<Reached> reached =
-          standing.toReplace(seen).stream().filter(it -> fork(it.dictionary()).isEmpty()).toList();
-      WitnessEntry entry = new WitnessEntry(reached, lost, kin.apart());
+      WitnessEntry entry = goesOn ? entryAfter(seen, lost) : withDropsAlone(before);
       if (!office.isHeld()) {
         // A state that is being rebuilt is old, and the lead is given up before that begins.
         throw PermacodeException.unavailable("This node no longer leads the catalog.");
       }
-      reached.forEach(it -> offered.put(it.dictionary(), it.head().version()));
+      if (goesOn) {
+        entry.dictionaries().forEach(it -> offered.put(it.dictionary(), it.head().version()));
+      }
       String own = files.add(cluster, origin, office.scheduler.randomLong(), entry);
-      Set<String> expected = new TreeSet<>(before.names());
+      Set<String> expected = before.namesWithKin();
       expected.add(own);
-      if (files.read(cluster, 0).names().equals(expected)) {
+      if (files.read(cluster, origin).namesWithKin().equals(expected)) {
         if (identity == 0 && witness.isNamed()) {
           adopt(files, cluster);
         }
-        kin.noteLeadingBeside(before);
+
         tell.accept(standing.furthestHeld(entry.dictionaries()));
         files.deleteEntriesOf(before);
         return true;
@@ -110,6 +112,34 @@ final class WitnessRound {
       // Nobody has been told of it, so it need not stop the other writer.
       files.delete(own);
     }
+  }
+
+  private WitnessEntry entryAfter(List<Reached> seen, List<Reached> lost) {
+    List<Reached> reached =
+        standing.toReplace(seen).stream().filter(it -> fork(it.dictionary()).isEmpty()).toList();
+    // One that was dropped since the judgement is in neither list yet.
+    Stream<Reached> dropped = seen.stream().filter(standing::isDropped).map(Reached::asDropped);
+    return new WitnessEntry(reached, lastOfEach(Stream.concat(lost.stream(), dropped)));
+  }
+
+  /** The drop of a stopped dictionary is put aside along with its catalog. Any other is final. */
+  private boolean isDroppedSince(Reached seen) {
+    return !seen.isDropped()
+        && catalog.topology().dropped().stream()
+            .anyMatch(it -> !it.wasStopped() && it.covers(seen.dictionary(), seen.head().toHead()));
+  }
+
+  /** Says nothing new of the stopped dictionaries. */
+  private WitnessEntry withDropsAlone(Contents before) {
+    Collection<WitnessEntry> entries = before.entries().values();
+    Stream<Reached> dropped =
+        before.reached().stream().filter(this::isDroppedSince).map(Reached::asDropped);
+    return new WitnessEntry(
+        entries.stream()
+            .flatMap(it -> it.dictionaries().stream())
+            .filter(it -> !isDroppedSince(it))
+            .toList(),
+        lastOfEach(Stream.concat(entries.stream().flatMap(it -> it.lost().stream()), dropped)));
   }
 
   /** The newest version that this leader has tried to write. A write that fails may have landed. */
@@ -125,21 +155,16 @@ final class WitnessRound {
 
   /** Stops what could give a code again. Returns what the next entry must carry on. */
   private List<Reached> judge(Contents contents, List<Reached> seen) {
-    if (seen.stream().anyMatch(standing::lacks)) {
+    if (seen.stream().anyMatch(this::isOwed)) {
       // It may only be from a later leader.
       office.barrier();
     }
     forks = standing.forks(seen);
-    Map<List<Object>, Reached> lost = new LinkedHashMap<>();
-    seen.stream().filter(standing::lacks).forEach(each -> lost.put(keyOf(each), each));
-    Set<Long> carried = new HashSet<>();
-    contents
-        .entries()
-        .values()
-        .forEach(it -> it.lost().forEach(each -> carried.add(each.dictionary())));
+    List<Reached> lost = lastOfEach(seen.stream().filter(standing::lacks));
+    Set<Long> carried = contents.goneWhole();
     // The other dictionaries have been resumed since a whole one was first missed.
     losses =
-        lost.values().stream()
+        lost.stream()
             .filter(each -> catalog.has(each.dictionary()) || !carried.contains(each.dictionary()))
             // An entry that was about to be replaced must not be the one that the operator hears
             // of.
@@ -152,19 +177,32 @@ final class WitnessRound {
         missed.add(each.dictionary());
       }
     }
-    lost.values().forEach(this::noteHighestCode);
-    sightings.hearRules(
-        "the witness", lost.values().stream().map(it -> it.rule().toAlteredRule()).toList());
+    List<Reached> owed = seen.stream().filter(this::isOwed).toList();
+    owed.forEach(this::noteHighestCode);
+    sightings.hearRules("the witness", lost.stream().map(it -> it.rule().toAlteredRule()).toList());
+    lost.forEach(this::bringBackHold);
     forks.forEach(this::stopAll);
-    // Nothing is written of a forked dictionary, so what the witness had of it must stay.
-    seen.stream()
-        .filter(each -> forks.containsKey(each.dictionary()))
-        .forEach(each -> lost.put(keyOf(each), each));
-    seen.stream()
-        .filter(standing::isDropped)
-        .forEach(each -> lost.put(keyOf(each), each.asDropped()));
-    gone = List.copyOf(lost.values());
+    gone = lastOfEach(seen.stream().flatMap(each -> toCarry(each, owed.contains(each))));
     return gone;
+  }
+
+  private boolean isOwed(Reached seen) {
+    return standing.lacks(seen) || standing.claimsName(seen);
+  }
+
+  /** A dictionary that the catalog has gets a new record. Every other keeps its own for ever. */
+  private Stream<Reached> toCarry(Reached seen, boolean isOwed) {
+    // Nothing is written of a forked dictionary, so what the witness had of it must stay.
+    if (isOwed || Arrays.stream(standing.heirsOf(seen)).anyMatch(forks::containsKey)) {
+      return Stream.of(seen);
+    }
+    return catalog.has(seen.dictionary()) ? Stream.empty() : Stream.of(seen.asDropped());
+  }
+
+  private void bringBackHold(Reached lost) {
+    if (catalog.has(lost.dictionary()) && standing.lacksHold(lost)) {
+      office.propose(new Command.HoldLoads(new Hold(lost.dictionary(), Holds.IMPORTED)));
+    }
   }
 
   /** By the last round. */
@@ -172,8 +210,11 @@ final class WitnessRound {
     return Optional.ofNullable(forks.get(dictionary));
   }
 
-  private static List<Object> keyOf(Reached seen) {
-    return List.of(seen.dictionary(), seen.head(), seen.rule());
+  private static List<Reached> lastOfEach(Stream<Reached> records) {
+    Map<List<Object>, Reached> last = new LinkedHashMap<>();
+    records.forEach(
+        it -> last.put(List.of(it.dictionary(), it.head(), it.rule(), it.name(), it.isHeld()), it));
+    return List.copyOf(last.values());
   }
 
   /** So that nothing more is committed, and the newest folders can still be put back. */
@@ -192,24 +233,44 @@ final class WitnessRound {
 
   private void noteHighestCode(Reached lost) {
     long size = lost.head().size();
-    for (long heir : standing.heirOf(lost).stream().toArray()) {
-      if (!catalog.knows(heir, lost.head().toHead())
+    for (long heir : standing.heirsOf(lost)) {
+      if (lost.head().version() > 0
+          && !catalog.knows(heir, lost.head().toHead())
           && !catalog.lineage(heir).isResumedAfter(size)
           && catalog.closure(heir).filter(it -> it.highestCode() >= size).isEmpty()) {
-        office.propose(new Command.Close(List.of(new Closure(heir, evidenceOf(lost), size))));
+        String evidence =
+            evidenceOf(lost)
+                + (heir == lost.dictionary()
+                    ? ""
+                    : " That was another dictionary than the one that has the name now.");
+        office.propose(new Command.Close(List.of(new Closure(heir, evidence, size))));
       }
     }
   }
 
   private String evidenceOf(Reached lost) {
-    String what =
-        !catalog.has(lost.dictionary())
-            ? "an earlier dictionary"
-            : catalog.knows(lost.dictionary(), lost.head().toHead())
-                ? (standing.lacksNewName(lost) ? "a rename or drop of" : "an alter of")
-                : "a version " + lost.head().version() + " of";
+
     return "The catalog has lost committed history: the witness %s has seen %s '%s', with codes up to %d."
-        .formatted(witness, what, lost.name(), lost.head().size());
+        .formatted(witness, whatIsLost(lost), lost.name(), lost.head().size());
+  }
+
+  private String whatIsLost(Reached lost) {
+    if (!catalog.has(lost.dictionary())) {
+      return "an earlier dictionary";
+    } else if (!catalog.knows(lost.dictionary(), lost.head().toHead())) {
+      return "a version " + lost.head().version() + " of";
+    } else if (standing.lacksNewName(lost)) {
+      return "a rename or drop of";
+    }
+    return standing.lacksHold(lost) ? "the start of an import into" : "an alter of";
+  }
+
+  /** By the last round: a loss that no dictionary is left to be stopped for. */
+  Optional<String> lossOfEveryDictionary() {
+    return losses.stream()
+        .filter(it -> catalog.topology().layouts().isEmpty() && standing.lacks(it))
+        .findFirst()
+        .map(this::evidenceOf);
   }
 
   List<Reached> carried() {
@@ -222,8 +283,7 @@ final class WitnessRound {
       if (lost.name().equals(name)
           && lost.origin() != origin
           && lost.head().version() > 0
-          && !lost.isDropped()
-          && !catalog.has(lost.dictionary())) {
+          && standing.claimsName(lost)) {
         throw PermacodeException.invalid(
             evidenceOf(lost) + " Its codes may still be in use, so choose another name.");
       }

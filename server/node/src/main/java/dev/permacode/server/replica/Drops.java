@@ -26,7 +26,7 @@ final class Drops {
   /** Their replicas must be closed. */
   void clear(Topology topology, List<Progress> others) {
     // Until some dictionary takes loads again, the newest catalog can still be put back.
-    boolean isFinal = others.stream().anyMatch(it -> !it.mayLackHistory());
+    boolean isFinal = others.stream().anyMatch(Progress::takesLoads);
     List<Dropped> due =
         topology.dropped().stream().filter(it -> isFinal || !it.wasStopped()).toList();
     if (due.isEmpty() || (due.equals(cleared) && !nextLook.passed())) {

@@ -29,6 +29,15 @@ public final class LocationStore implements WitnessStore {
   }
 
   @Override
+  public boolean exists() {
+    try {
+      return folder.isFolder() || folder.mayBeAnEmptyFolder();
+    } catch (IOException e) {
+      throw failure("list", e);
+    }
+  }
+
+  @Override
   public Optional<byte[]> read(String name) {
     try (InputStream in = Channels.newInputStream(folder.resolve(name).open())) {
       return Optional.of(in.readAllBytes());

@@ -16,8 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** How far a catalog is, in the witness's terms, and whether it has what the witness tells of. */
 public final class Standing {
@@ -43,9 +43,11 @@ public final class Standing {
   }
 
   public Reached of(long dictionary) {
-    // The catalog's own words for a dictionary that it lacks.
-    catalog.head(dictionary);
-    return of(catalog.topology().layout(dictionary), List.of());
+    synchronized (catalog) {
+      // The catalog's own words for a dictionary that it lacks.
+      catalog.head(dictionary);
+      return of(catalog.topology().layout(dictionary), List.of());
+    }
   }
 
   private Reached of(Layout layout, List<Reached> seen) {
@@ -60,7 +62,9 @@ public final class Standing {
         VersionSet.of(lineage).addAll(erasToInherit(id, seen)).eras(),
         layout.spec().origin(),
         layout.spec().formerNames().size(),
-        false);
+        false,
+        catalog.mayUseFormat(5) && catalog.hold(id).isPresent(),
+        catalog.mayUseFormat(5) && catalog.restoredRule(id).isPresent());
   }
 
   /**
@@ -71,7 +75,7 @@ public final class Standing {
     for (Reached each : seen) {
       VersionSet versions = VersionSet.of(each.eras());
       if (seen.stream().allMatch(other -> versions.contains(other.head().toHead()))
-          && (catalog.knows(dictionary, each.head().toHead()) || isGivenUp(each, dictionary))) {
+          && (catalog.knows(dictionary, each.head().toHead()) || isGivenUp(each))) {
         return each.eras();
       }
     }
@@ -117,8 +121,8 @@ public final class Standing {
   public Map<Long, Fork> forks(List<Reached> seen) {
     Map<Long, Fork> forks = new LinkedHashMap<>();
     for (Reached each : seen) {
-      for (long heir : heirOf(each).stream().toArray()) {
-        forkFrom(each, heir)
+      for (long heir : heirsOf(each)) {
+        forkFrom(each, heir, heir == each.dictionary() ? List.of(each) : seen)
             .ifPresent(
                 fork ->
                     forks.merge(
@@ -130,16 +134,24 @@ public final class Standing {
     return forks;
   }
 
-  /** Each of the heir's codes up to the record's highest must be from a version that it knows. */
-  private Optional<Fork> forkFrom(Reached seen, long heir) {
+  /**
+   * Each of the heir's codes up to the record's highest must be from a version that its records
+   * among these know.
+   */
+  private Optional<Fork> forkFrom(Reached seen, long heir, List<Reached> records) {
     Head theirs = seen.head().toHead();
     Lineage own = catalog.lineage(heir);
     if (theirs.version() == 0 || catalog.knows(heir, theirs)) {
       return Optional.empty();
     }
-    VersionSet known = VersionSet.of(heir == seen.dictionary() ? seen.eras() : List.of());
+    VersionSet known =
+        VersionSet.of(
+            records.stream()
+                .filter(it -> it.dictionary() == heir)
+                .flatMap(it -> it.eras().stream())
+                .toList());
     VersionSet held = VersionSet.of(own);
-    if (held.contains(theirs)) {
+    if (heir == seen.dictionary() && held.contains(theirs)) {
       // They part within an era: under format 1, or from an image of a leader's memory.
       known.removeEra(theirs.era());
     }
@@ -162,17 +174,59 @@ public final class Standing {
             });
   }
 
+  /** The dictionaries that would give the codes again: that very one, and one that has its name. */
+  public long[] heirsOf(Reached seen) {
+    return LongStream.concat(
+            LongStream.of(seen.dictionary()).filter(catalog::has), namesakeOf(seen))
+        .toArray();
+  }
+
   /**
-   * The dictionary that would give the codes again: that very one, or else one of its name. One
-   * that was restored from its backup takes no loads before a resume above those codes anyway.
+   * One that was restored from its backup takes no loads before a resume above those codes anyway.
    */
-  public OptionalLong heirOf(Reached seen) {
-    return catalog.has(seen.dictionary())
-        ? OptionalLong.of(seen.dictionary())
-        : catalog.layout(seen.name()).stream()
-            .filter(it -> !isDropped(seen) && it.spec().origin() != seen.origin())
+  private LongStream namesakeOf(Reached seen) {
+    return isNameLost(seen)
+        ? catalog.layout(seen.name()).stream()
+            .filter(it -> it.spec().origin() != seen.origin())
             .mapToLong(it -> it.spec().id())
-            .findAny();
+        : LongStream.empty();
+  }
+
+  /** Whether the catalog doesn't know that it had this name, and so can't know it to be free. */
+  private boolean isNameLost(Reached seen) {
+    synchronized (catalog) {
+      if (seen.isDropped() || !catalog.has(seen.dictionary())) {
+        return !seen.isDropped() && !isDropped(seen);
+      }
+      DictionarySpec own = catalog.topology().layout(seen.dictionary()).spec();
+      return !seen.name().equals(own.name())
+          && own.formerNames().stream().skip(seen.renames()).noneMatch(seen.name()::equals);
+    }
+  }
+
+  /** Whether its name is lost, and no dictionary of that name has gone on above its codes. */
+  public boolean claimsName(Reached seen) {
+    return isNameLost(seen)
+        && namesakeOf(seen)
+            .noneMatch(
+                heir ->
+                    seen.head().version() == 0
+                        || catalog.lineage(heir).isResumedAfter(seen.head().size()));
+  }
+
+  /**
+   * The highest code of any record of its identity or name that is no part of its history, or 0.
+   */
+  public long highestLostCode(DictionarySpec spec, List<Reached> seen) {
+    return seen.stream()
+        .filter(
+            it ->
+                it.origin() == spec.origin()
+                    || Arrays.stream(heirsOf(it)).anyMatch(heir -> heir == spec.id()))
+        .filter(it -> !catalog.knows(spec.id(), it.head().toHead()))
+        .mapToLong(it -> it.head().size())
+        .max()
+        .orElse(0);
   }
 
   /** Whether it has gone on an operator's word. */
@@ -184,31 +238,40 @@ public final class Standing {
 
   /** Whether the catalog lacks some of it, and no operator has given that up. */
   public boolean lacks(Reached seen) {
-    OptionalLong heir = heirOf(seen);
-    if (heir.isEmpty()) {
-      return !isDropped(seen);
-    } else if (heir.getAsLong() != seen.dictionary()) {
-      return seen.head().version() > 0 && !isGivenUp(seen, heir.getAsLong());
+    if (!catalog.has(seen.dictionary())) {
+      return claimsName(seen);
     }
     AlteredRule own = catalog.alteredRule(seen.dictionary());
     return (seen.rule().number() >= own.number() && !seen.rule().options().equals(own.options()))
-        || !((catalog.knows(seen.dictionary(), seen.head().toHead()) && !lacksNewName(seen))
-            || isGivenUp(seen, seen.dictionary()));
+        || !((catalog.knows(seen.dictionary(), seen.head().toHead())
+                && !lacksNewName(seen)
+                && !lacksHold(seen))
+            || isGivenUp(seen));
   }
 
   /** For a dictionary that the catalog has: whether it lacks its rename or its drop. */
   public boolean lacksNewName(Reached seen) {
-    DictionarySpec own = catalog.topology().layout(seen.dictionary()).spec();
-    return seen.isDropped()
-        || (seen.renames() >= own.formerNames().size() && !seen.name().equals(own.name()));
+    return seen.isDropped() || isNameLost(seen);
+  }
+
+  /** The same for its hold, unless a resume has ended that, or given its history up. */
+  public boolean lacksHold(Reached seen) {
+    long id = seen.dictionary();
+    if (!seen.isHeld() || catalog.hold(id).isPresent()) {
+      return false;
+    }
+    return catalog.knows(id, seen.head().toHead())
+        ? catalog.lineage(id).resumptions().stream()
+            .noneMatch(it -> it.version() > seen.head().version())
+        : !isGivenUp(seen);
   }
 
   /** By a resume that came after the two histories had parted, and left no code to both. */
-  private boolean isGivenUp(Reached seen, long heir) {
-    Lineage lineage = catalog.lineage(heir);
+  private boolean isGivenUp(Reached seen) {
+    Lineage lineage = catalog.lineage(seen.dictionary());
     long[] own = resumptionsOf(lineage);
     return lineage.isResumedAfter(seen.head().size())
         && Arrays.stream(seen.resumptions()).noneMatch(id -> id == own[own.length - 1])
-        && forkFrom(seen, heir).isEmpty();
+        && forkFrom(seen, seen.dictionary(), List.of(seen)).isEmpty();
   }
 }

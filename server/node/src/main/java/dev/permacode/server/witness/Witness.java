@@ -40,9 +40,13 @@ public final class Witness {
     return store == null;
   }
 
-  /** Whether a cluster has been here, which may yet run. */
-  public boolean knowsACluster() {
-    return knowsACluster.getAsBoolean();
+  /** Why a cluster may have been here, which may yet run. It follows the witness's name. */
+  public Optional<String> doubtOnFounding() {
+    if (isNamed && store != null && !store.exists()) {
+      return Optional.of(
+          "is not there, so it can't tell whether it knows a cluster. Mount it, or make that folder if it is new, and run this again");
+    }
+    return Optional.of("knows a cluster").filter(_ -> knowsACluster.getAsBoolean());
   }
 
   /** For one task at a time. */

@@ -1,19 +1,23 @@
 package dev.permacode.server.witness;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +32,7 @@ public final class WitnessFiles {
       Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){1,2}\\.(entry|witness)");
 
   private final WitnessStore store;
+  private final Set<Long> lookedFor = new TreeSet<>();
   private final Map<String, WitnessEntry> known = new HashMap<>();
 
   /**
@@ -37,22 +42,50 @@ public final class WitnessFiles {
    * @param entries those that can be read, by name
    * @param kin the entries of other clusters with its origin: those that it was copied or moved
    *     from or to
+   * @param damaged the names of its entries and theirs that can't be read
    */
   public record Contents(
       long cluster,
       Set<String> names,
       SortedMap<String, WitnessEntry> entries,
-      SortedMap<String, WitnessEntry> kin) {
+      SortedMap<String, WitnessEntry> kin,
+      Set<String> damaged) {
     /** Whether it is the witness of that identity, and whole. An empty one proves nothing. */
     public boolean vouchesAs(long identity) {
       return names.contains(name(cluster, identity, LABEL))
           && !entries.isEmpty()
-          && entries.size() == names.stream().filter(name -> name.endsWith(ENTRY)).count();
+          && Collections.disjoint(names, damaged);
     }
 
     /** All that the entries say. */
     public List<Reached> reached() {
       return reachedIn(entries.values());
+    }
+
+    /** A copy or a move is the same history, so each is held to the other's entries. */
+    public List<Reached> reachedWithKin() {
+      return Stream.concat(reached().stream(), reachedIn(kin.values()).stream()).toList();
+    }
+
+    /** The dictionaries that some entry's catalog has gone on without. */
+    public Set<Long> goneWhole() {
+      Set<Long> gone = new TreeSet<>();
+      for (WitnessEntry entry : entries.values()) {
+        Set<Long> present =
+            entry.dictionaries().stream().map(Reached::dictionary).collect(Collectors.toSet());
+        entry.lost().stream()
+            .map(Reached::dictionary)
+            .filter(it -> !present.contains(it))
+            .forEach(gone::add);
+      }
+      return gone;
+    }
+
+    public Set<String> namesWithKin() {
+      Set<String> all = new TreeSet<>(names);
+      all.addAll(kin.keySet());
+      all.addAll(damaged);
+      return all;
     }
   }
 
@@ -68,13 +101,13 @@ public final class WitnessFiles {
     return "%016x-%016x%s".formatted(cluster, id, ending);
   }
 
-  public static List<Reached> reachedIn(Collection<WitnessEntry> entries) {
+  private static List<Reached> reachedIn(Collection<WitnessEntry> entries) {
     return entries.stream()
         .flatMap(entry -> Stream.concat(entry.dictionaries().stream(), entry.lost().stream()))
         .toList();
   }
 
-  public static long clusterOf(String name) {
+  private static long clusterOf(String name) {
     return HexFormat.fromHexDigitsToLong(name, 0, 16);
   }
 
@@ -84,24 +117,29 @@ public final class WitnessFiles {
 
   /** Without an origin, which is 0, it has no kin. */
   public Contents read(long cluster, long origin) {
+    if (!lookedFor.contains(cluster)) {
+      store.lookFor("%016x-".formatted(cluster));
+      lookedFor.add(cluster);
+    }
     while (true) {
       Set<String> all = store.names();
       known.keySet().retainAll(all);
       Set<String> names = new TreeSet<>();
       SortedMap<String, WitnessEntry> entries = new TreeMap<>();
       SortedMap<String, WitnessEntry> kin = new TreeMap<>();
+      Set<String> damaged = new TreeSet<>();
       boolean isWhole = true;
       for (String name : all.stream().filter(WitnessFiles::isOne).sorted().toList()) {
         if (clusterOf(name) == cluster) {
           names.add(name);
-          isWhole = isWhole && (!name.endsWith(ENTRY) || fetch(name, entries));
+          isWhole = isWhole && (!name.endsWith(ENTRY) || fetch(name, entries, damaged));
         } else if (origin != 0 && name.endsWith(entryEnding(origin))) {
-          isWhole = isWhole && fetch(name, kin);
+          isWhole = isWhole && fetch(name, kin, damaged);
         }
       }
       // An entry is deleted only once another has replaced it, which the next listing shows.
       if (isWhole) {
-        return new Contents(cluster, names, entries, kin);
+        return new Contents(cluster, names, entries, kin, damaged);
       } else if (store.names().equals(all)) {
         throw PermacodeException.unavailable(
             "The witness " + store + " lists a file that can't be opened.");
@@ -109,17 +147,39 @@ public final class WitnessFiles {
     }
   }
 
-  public List<Reached> ofEveryCluster() {
+  /** The same, but a relative's damaged entry is no better than a witness that is down. */
+  public Contents readWithSoundKin(long cluster, long origin) {
+    Contents contents = read(cluster, origin);
+    damageBeyond(cluster, contents)
+        .ifPresent(
+            damage -> {
+              throw PermacodeException.unavailable(damage);
+            });
+    return contents;
+  }
+
+  public List<Contents> ofEveryCluster() {
     return store.names().stream()
         .filter(WitnessFiles::isOne)
         .map(WitnessFiles::clusterOf)
         .distinct()
-        .flatMap(cluster -> read(cluster, 0).reached().stream())
+        .map(cluster -> read(cluster, 0))
         .toList();
   }
 
-  /** Returns false if the file has gone. One that is damaged is left out. */
-  private boolean fetch(String name, Map<String, WitnessEntry> into) {
+  /** What to tell people if an entry of any cluster but this one is damaged. */
+  public Optional<String> damageBeyond(long cluster, Contents contents) {
+    return contents.damaged().stream()
+        .filter(name -> clusterOf(name) != cluster)
+        .findFirst()
+        .map(
+            name ->
+                "The file %s in the witness %s is damaged, and may tell of codes that another cluster has given. To go on without it, stop all loads, and move it away. Then, unless this cluster has all of those codes, run 'permacode resume DICT --after CODE'."
+                    .formatted(name, store));
+  }
+
+  /** Returns false if the file has gone. */
+  private boolean fetch(String name, Map<String, WitnessEntry> into, Set<String> damaged) {
     WitnessEntry entry = known.get(name);
     if (entry == null) {
       byte[] bytes = store.read(name).orElse(null);
@@ -130,6 +190,7 @@ public final class WitnessFiles {
         entry = Frame.decode(WitnessEntry.class, bytes, "The witness's " + name);
       } catch (PermacodeException e) {
         e.rethrowUnless(PermacodeException.Kind.DAMAGED);
+        damaged.add(name);
         return true;
       }
       known.put(name, entry);
@@ -141,7 +202,7 @@ public final class WitnessFiles {
   /** Returns the new file's name. */
   public String add(long cluster, long origin, long id, WitnessEntry entry) {
     String name = name(cluster, id, entryEnding(origin));
-    store.create(name, Frame.encode(WitnessEntry.class, entry));
+    store.create(name, Frame.encode(WitnessEntry.class, entry, FormatLevel.newest()));
     known.put(name, entry);
     return name;
   }

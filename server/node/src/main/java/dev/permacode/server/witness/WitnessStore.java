@@ -11,6 +11,17 @@ public interface WitnessStore {
   /** Has every file that was there throughout the call. A place that doesn't exist has none. */
   Set<String> names();
 
+  /** False for a folder that is not there, as on a share that is not mounted. */
+  default boolean exists() {
+    return true;
+  }
+
+  /**
+   * Comes before a task's first listing of the files whose names start so, which a store may have
+   * in several places.
+   */
+  default void lookFor(String prefix) {}
+
   /** Empty if the file has gone. */
   Optional<byte[]> read(String name);
 

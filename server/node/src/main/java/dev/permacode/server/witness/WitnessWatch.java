@@ -4,13 +4,20 @@ import dev.permacode.consensus.Consensus;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's own look at the witness. It shows that the voter sees the one that the leader writes
@@ -27,6 +34,8 @@ public final class WitnessWatch {
   private final Catalog catalog;
   private final Consensus consensus;
   private final Standing standing;
+  private final AtomicReference<@Nullable CompletableFuture<List<Reached>>> asked =
+      new AtomicReference<>();
   private volatile Map<Long, Reached> seen = Map.of();
   private volatile Map<Long, Long> lastSeen = Map.of();
   private volatile String trouble = "";
@@ -87,6 +96,42 @@ public final class WitnessWatch {
         ? "Its witness %s lacks the newest versions. All nodes must see the same one, and no copy."
             .formatted(witness)
         : "";
+  }
+
+  /** With no leader: refuses a resume for the codes in the witness, as a leader would. */
+  public void check(CatalogRequest.Resume word, DictionarySpec spec) {
+    List<Reached> records = witness.files().map(this::readAfresh).orElse(List.of());
+    Fork fork = standing.forks(records).get(spec.id());
+    if (fork != null) {
+      throw PermacodeException.invalid(fork.advice());
+    }
+    LostHistory.requireAbove(standing.highestLostCode(spec, records), word.name(), word.after());
+  }
+
+  /** A retry takes up the reading that its first try left, so a slow store gets its time. */
+  private List<Reached> readAfresh(WitnessFiles files) {
+    CompletableFuture<List<Reached>> fresh = new CompletableFuture<>();
+    CompletableFuture<List<Reached>> earlier = asked.compareAndExchange(null, fresh);
+    CompletableFuture<List<Reached>> answer = Objects.requireNonNullElse(earlier, fresh);
+    if (earlier == null) {
+      scheduler.execute(
+          () -> {
+            try {
+              long cluster = consensus.identity();
+              fresh.complete(
+                  files
+                      .readWithSoundKin(cluster, witness.isNamed() ? catalog.origin() : 0)
+                      .reachedWithKin());
+            } catch (RuntimeException e) {
+              fresh.completeExceptionally(e);
+            }
+          });
+    }
+    if (!scheduler.await(answer, TICK)) {
+      throw PermacodeException.unavailable("The witness " + witness + " doesn't answer.");
+    }
+    asked.compareAndSet(answer, null);
+    return scheduler.join(answer);
   }
 
   private String notTheClusters() {

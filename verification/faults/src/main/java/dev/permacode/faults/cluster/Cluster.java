@@ -208,7 +208,10 @@ public final class Cluster implements Closeable {
             "--listen=" + network.address(index),
             "--http=" + network.sidePort(index, 1),
             "--seeds=" + addresses(),
-            "--witness=" + (has(Feature.NO_WITNESS) ? "none" : inStoreOr(witness())),
+            "--witness="
+                + (has(Feature.NO_WITNESS)
+                    ? "none"
+                    : inStoreOr(Files.createDirectories(witness()))),
             "--memory=256m",
             "--repair-after=" + repairAfter.toSeconds(),
             "--abandon-after=4",

@@ -1,0 +1,140 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.CatalogClient;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionaryInfo.State;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.SimWitness.Health;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A resume lifts only what it was asked to, and one that is refused changes nothing. */
+class HoldsAndStopsTest extends OperatedCluster {
+  HoldsAndStopsTest() {
+    super(new Scene(1, 3, 3, 1, 1 << 30, true));
+  }
+
+  @Test
+  void aRestoreThatIsNotResumedDeletesNoFilesOfAStoppedDictionary() {
+    load(IDS, "apple");
+    backUp(IDS);
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "banana");
+    List<Drive.Image> newest = scene.copyDisks();
+    restoreCatalogs(old);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    failure(Kind.INVALID, it -> it.resume(IDS));
+    scene.world.runFor(Scene.LIMIT);
+
+    restoreCatalogs(newest);
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  @Test
+  void theResumeOfAStopLeavesAHoldHoweverOftenItIsRun() {
+    create("other");
+    call(it -> importPair(it, IDS, "apple", 1));
+    List<Drive.Image> old = scene.copyDisks();
+    load("other", "x");
+    restore(old);
+
+    for (int run = 0; run < 2; run++) {
+      call(it -> it.resume(IDS, 1));
+      assertThat(stateOf(IDS)).isEqualTo(State.HELD);
+    }
+    call(it -> importPair(it, IDS, "banana", 2));
+    call(it -> it.resume(IDS, 5));
+    assertThat(load(IDS, "cherry")).isEqualTo(6);
+  }
+
+  @Test
+  void neitherTheEndOfAHoldNorItsRepeatGivesUpTheWitness() {
+    create("other");
+    call(it -> importPair(it, IDS, "apple", 1));
+    for (int run = 0; run < 2; run++) {
+      cluster.witness.setHealth(Health.UNMOUNTED);
+      assertThat(failure(Kind.UNAVAILABLE, it -> it.resume(IDS, 5))).contains("witness");
+      cluster.witness.setHealth(Health.SOUND);
+      assertThat(load("other", "x")).isEqualTo(1);
+      call(it -> it.resume(IDS, 5));
+    }
+    assertThat(load(IDS, "banana")).isEqualTo(6);
+  }
+
+  @Test
+  void aLostWitnessCanBeGivenUpWhileEveryDictionaryIsHeld() {
+    call(it -> importPair(it, IDS, "apple", 1));
+    cluster.witness.files().clear();
+    call(Permacode::resumeWithNothingLost);
+    assertThat(stateOf(IDS)).isEqualTo(State.HELD);
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  @Test
+  void aResumeThatTheWitnessRefusesGivesNoVoterUp() {
+    load(IDS, "apple");
+    leaveAloneAVoterThatMisses(() -> load(IDS, "banana"));
+
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
+
+    restore(scene.copyDisks());
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  private void leaveAloneAVoterThatMisses(Runnable change) {
+    scene.world.runFor(A_WHILE);
+    scene.host(0).losePower();
+    change.run();
+    cluster.hosts().forEach(Host::losePower);
+    scene.host(0).startIfDown();
+    scene.world.runFor(A_WHILE);
+    call(it -> it.giveUp(scene.host(1).address(), scene.host(2).address()));
+  }
+
+  @Test
+  void anAlterOfAHeldDictionaryReachesItsReaders() {
+    call(it -> importPair(it, IDS, "7", 1));
+    for (int run = 0; run < 2; run++) {
+      call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+      assertThat(call(it -> it.dictionary(IDS).latest().find(Strings.of(List.of("007")))).array())
+          .containsExactly(1);
+      assertThat(call(it -> it.dictionary(IDS).latest()).version()).isEqualTo(2);
+      restore(scene.copyDisks());
+    }
+    assertThat(stateOf(IDS)).isEqualTo(State.HELD);
+    call(it -> importPair(it, IDS, "08", 2));
+    erase("7");
+    backUp(IDS);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "8")).isEqualTo(2);
+  }
+
+  @Test
+  void theAdminOfSomeDictionariesDoesNotGiveTheWitnessUp() {
+    cluster.witness.setHealth(Health.UNMOUNTED);
+    SimProcess admin = cluster.newClient("admin");
+    CatalogClient catalog =
+        new CatalogClient(
+            admin, cluster.network.transportFor(admin), List.of(scene.host(0).address()));
+    CatalogRequest.Resume word = new CatalogRequest.Resume(IDS, 1, 0, false, false).limited();
+    CompletableFuture<Throwable> refusal = new CompletableFuture<>();
+    admin.execute(() -> refusal.complete(catchThrowable(() -> catalog.call(word, A_WHILE))));
+
+    assertThat(scene.finish(refusal).join()).hasMessageContaining("admin of the whole cluster");
+  }
+}

@@ -1,0 +1,89 @@
+package dev.permacode.simulator;
+
+import dev.permacode.backup.Backup;
+import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.RestoreRun;
+import dev.permacode.backup.Watcher;
+import dev.permacode.client.Import;
+import dev.permacode.client.Origin;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.store.LocalFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's commands, for tests that mix them with lost history. */
+abstract class OperatedCluster extends ScriptedCluster {
+  @TempDir Path backup;
+
+  OperatedCluster(Scene scene) {
+    super(scene);
+  }
+
+  void run(Consumer<Permacode> work) {
+    call(
+        it -> {
+          work.accept(it);
+          return true;
+        });
+  }
+
+  void backUp(String name) {
+    call(it -> BackupRun.backUp(it, name, new LocalFile(backup), Watcher.NONE));
+  }
+
+  void restoreBackupAs(String name) {
+    call(
+        it ->
+            RestoreRun.restore(
+                it,
+                Backup.open(new LocalFile(backup), OptionalLong.empty()),
+                name,
+                3,
+                Watcher.NONE));
+  }
+
+  static Import.Result importPair(Permacode client, String name, String value, long code) {
+    try (Import pairs = client.dictionary(name).beginImport(Reading.DEFAULT)) {
+      Import.Pairs stream = pairs.newStream(Origin.UNNAMED);
+      stream.add(Strings.of(List.of(value)), new Codes(new long[] {code}));
+      stream.end();
+      pairs.check(true);
+      return pairs.commit();
+    }
+  }
+
+  void erase(String value) {
+    run(
+        it -> {
+          Snapshot latest = it.dictionary(IDS).latest();
+          latest.erase(latest.find(Strings.of(List.of(value)))).awaitGone();
+        });
+  }
+
+  DictionaryInfo.State stateOf(String name) {
+    return call(Permacode::list).stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow()
+        .state();
+  }
+
+  /** On the same witness. */
+  void foundAnotherCluster() {
+    restore(cluster.hosts().stream().map(_ -> Drive.Image.EMPTY).toList());
+    run(it -> it.init(it.initUnlessKnown().orElseThrow()));
+  }
+
+  List<String> entries() {
+    return cluster.witness.files().keySet().stream().filter(it -> it.endsWith(".entry")).toList();
+  }
+}

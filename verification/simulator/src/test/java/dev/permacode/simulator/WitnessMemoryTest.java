@@ -1,0 +1,260 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionaryInfo.State;
+import dev.permacode.core.protocol.Request;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** The witness forgets nothing and infers nothing, and what it can't read is not absent. */
+class WitnessMemoryTest extends OperatedCluster {
+  WitnessMemoryTest() {
+    super(new Scene(1, 4, 3, 1, 1 << 30, true));
+    assertThat(load(IDS, "7")).isEqualTo(1);
+  }
+
+  private void damage(List<String> names) {
+    names.forEach(name -> cluster.witness.files().get(name)[0] ^= 1);
+  }
+
+  private void replaceWith(String next) {
+    run(it -> it.rename(IDS, "old"));
+    run(it -> it.rename(next, IDS));
+  }
+
+  @Test
+  void aLostClustersDamagedEntryRefusesTheResumeOfARestoreAndNoLoad() {
+    backUp(IDS);
+    load(IDS, "banana");
+    cluster.hosts().forEach(Host::losePower);
+    List<String> lostClusters = entries();
+    damage(lostClusters);
+    foundAnotherCluster();
+    restoreBackupAs(IDS);
+
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains(lostClusters.getFirst());
+    create("other");
+    assertThat(load("other", "x")).isEqualTo(1);
+    lostClusters.forEach(cluster.witness.files()::remove);
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void theDamagedEntryOfAMoveKeepsOlderFoldersFromGoingOn() {
+    List<Drive.Image> old = scene.copyDisks();
+    cluster.hosts().forEach(Host::retire);
+    List<String> originals = entries();
+    Scene.Client moved = startAt("m", old);
+    moved.call(Permacode::resumeWithNothingLost);
+    moved.call(it -> load(it, IDS, "banana"));
+    cluster.hosts().forEach(Host::retire);
+    damage(entries().stream().filter(it -> !originals.contains(it)).toList());
+    startAt("n", old);
+
+    assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "cherry"))).contains("damaged");
+  }
+
+  @Test
+  void aCopyThatWasNeverResumedHidesNoRuleOfItsOriginal() {
+    backUp(IDS);
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    for (int copy = 0; copy < 2; copy++) {
+      call(it -> it.drop(IDS));
+      restoreBackupAs(IDS);
+      for (long limit : List.of(5, 6)) {
+        call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(limit)));
+      }
+      assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains("--as integer");
+    }
+  }
+
+  @Test
+  void theDropOfAStoppedDictionaryKeepsTheRuleThatOnlyNodesRemembered() {
+    OperatedCluster bare = new OperatedCluster(new Scene(1, 3, 1, 1, 1 << 30, false)) {};
+    bare.backup = backup;
+    bare.load(IDS, "7");
+    bare.backUp(IDS);
+    List<Drive.Image> old = bare.scene.copyDisks();
+    bare.call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    bare.restoreCatalogs(old);
+    bare.call(it -> it.drop(IDS));
+    bare.restoreBackupAs(IDS);
+
+    assertThat(bare.failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("--as integer");
+    bare.call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    bare.call(it -> it.resume(IDS, 1));
+    bare.call(it -> it.resume(IDS));
+    assertThat(bare.load(IDS, "007")).isEqualTo(1);
+  }
+
+  @Test
+  void aCopyStopsItsRunningOriginalOnlyOnceItIsResumed() {
+    Scene.Client copy = startAt("m", scene.copyDisks());
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    copy.call(it -> it.resume(IDS, 2));
+    assertThat(copy.<Long>call(it -> load(it, IDS, "cherry"))).isEqualTo(3);
+
+    assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "date"))))
+        .isCompletedExceptionally();
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    assertThat(copy.<Long>call(it -> load(it, IDS, "date"))).isEqualTo(4);
+  }
+
+  @Test
+  void aRehearsalAtTheStandbysAddressesHidesNothingFromARealRestore() {
+    List<Host> originals = List.copyOf(cluster.hosts());
+    startAt("m", scene.copyDisks()).call(Permacode::resumeWithNothingLost);
+    cluster.hosts().stream().filter(it -> !originals.contains(it)).toList().forEach(Host::retire);
+    call(it -> it.resume(IDS, 1));
+    load(IDS, "banana");
+    List<Drive.Image> friday = scene.copyDisks();
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+    cluster.hosts().forEach(Host::retire);
+
+    Scene.Client standby = startAt("m", friday);
+    assertThat(scene.finish(standby.start(it -> it.resume(IDS, 2))).exceptionNow())
+        .hasMessageContaining("up to 3");
+    standby.call(it -> it.resume(IDS, 3));
+    assertThat(standby.<Long>call(it -> load(it, IDS, "date"))).isEqualTo(4);
+  }
+
+  @Test
+  void aLostDictionaryOutlastsTheOneThatTookItsName() {
+    List<Drive.Image> old = scene.copyDisks();
+    create("lost");
+    load("lost", "apple");
+    backUp("lost");
+    load("lost", "banana");
+    restore(old);
+    call(it -> it.resume(IDS, 1));
+    create("lost");
+    call(it -> it.resume("lost", 2));
+    call(it -> it.drop("lost"));
+    restoreBackupAs("lost");
+
+    assertThat(failure(Kind.INVALID, it -> it.resume("lost"))).contains("up to 2");
+  }
+
+  @Test
+  void aNameThatARestoreGivesBackGoesOnAboveAllOfItsCodes() {
+    create("next");
+    List<Drive.Image> old = scene.copyDisks();
+    replaceWith("next");
+    List.of("apple", "banana", "cherry").forEach(value -> load(IDS, value));
+    for (int time = 0; time < 2; time++) {
+      restore(old);
+      call(it -> it.resume("next", 3));
+      assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 3");
+    }
+    call(it -> it.resume(IDS, 3));
+
+    replaceWith("next");
+    assertThat(load(IDS, "date")).isEqualTo(4);
+  }
+
+  @Test
+  void soDoesANewDictionaryUnderANameThatARestoreHasFreed() {
+    List<Drive.Image> old = scene.copyDisks();
+    run(it -> it.rename(IDS, "users"));
+    restore(old);
+    call(it -> it.resume(IDS, 1));
+    create("users");
+
+    failure(Kind.HALTED, it -> load(it, "users", "apple"));
+    call(it -> it.resume("users", 1));
+    assertThat(load("users", "apple")).isEqualTo(2);
+  }
+
+  @Test
+  void aLaterDictionaryOfItsNameForksNoWitnessedVersion() {
+    List<Drive.Image> old = scene.copyDisks();
+    create("next");
+    call(it -> it.dictionary("next").load(Strings.of(List.of("apple", "banana"))));
+    replaceWith("next");
+    restore(old);
+
+    assertThat(call(it -> it.dictionary(IDS).at(1)).size()).isEqualTo(1);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void theHoldOfAnImportThatWasKilledComesBackAfterARestore() {
+    List<Drive.Image> old = scene.copyDisks();
+    AtomicBoolean sendsPairs = new AtomicBoolean();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (request instanceof CatalogRequest.Begin) {
+              sendsPairs.set(true);
+            }
+          }
+        });
+    Scene.Client importer = scene.new Client();
+    assertThat(importer.start(it -> importPair(it, IDS, "apple", 2))).isNotDone();
+    assertThat(scene.world.runUntil(sendsPairs::get, Scene.LIMIT)).isTrue();
+    importer.kill();
+    restore(old);
+
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    call(it -> it.resume(IDS, 1));
+    assertThat(stateOf(IDS)).isEqualTo(State.HELD);
+    call(it -> importPair(it, IDS, "apple", 2));
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "banana")).isEqualTo(3);
+  }
+
+  @Test
+  void theDropOfTheLastOpenDictionaryIsWitnessed() {
+    create("idle");
+    List<Drive.Image> monday = scene.copyDisks();
+    load(IDS, "apple");
+    restore(monday);
+    call(it -> it.resume(IDS, 2));
+    List<Drive.Image> tuesday = scene.copyDisks();
+    call(it -> it.drop(IDS));
+    restore(tuesday);
+
+    assertThat(failure(Kind.HALTED, it -> load(it, IDS, "banana"))).contains("drop");
+  }
+
+  @Test
+  void theLossOfEveryDictionaryIsToldAndStopsTheNext() {
+    foundAnotherCluster();
+    scene.awaitStatus(status -> status.nodes().size() == 4 && status.problems().isEmpty());
+    List<Drive.Image> empty = scene.copyDisks();
+    create("lost");
+    load("lost", "apple");
+    backUp("lost");
+    List<Drive.Image> newest = scene.copyDisks();
+    restore(empty);
+    restore(scene.copyDisks());
+
+    assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("'lost'"));
+    create("new");
+    failure(Kind.HALTED, it -> load(it, "new", "x"));
+    restore(newest);
+    assertThat(load("lost", "banana")).isEqualTo(2);
+
+    restore(empty);
+    restoreBackupAs("lost");
+    call(it -> it.resume("lost", 2));
+    call(it -> it.resume("lost"));
+    assertThat(load("lost", "cherry")).isEqualTo(3);
+    scene.awaitStatus(status -> status.problems().isEmpty());
+  }
+}

@@ -55,7 +55,9 @@ final class MakeStoredCluster extends Workbench {
               "--base-port",
               StoredCluster.FIRST_PORT,
               "--node-memory",
-              "512m")
+              "512m",
+              "--witness",
+              folder.resolve("outputs/witness"))
           .succeeded();
       cli = cluster.cli(folder);
       cli.run("create", "users", "--as", "bytes", "--shards", 3, new Model().createOptions())
@@ -70,12 +72,14 @@ final class MakeStoredCluster extends Workbench {
         // One comes before the snapshot, and one is in the log's tail.
         alterAndResume("devices");
         moveIn();
+        holdAndRename("held");
         Dictionary ticks = client.create("ticks", DictionaryOptions.defaults().withShards(1));
         StoredCluster.TICKS.forEach(tick -> ticks.load(Strings.of(List.of(tick))));
         takeSnapshot(cluster, users);
         load(users, "uuids", IntStream.range(0, 200).mapToObj(i -> user(5 * i + 1003)).toList());
         writeOutputs();
         alterAndResume("tablets");
+        holdAndRename("held_later");
         new MakeStoredJobs(cli).make();
         answers = List.of(answers(users, Long.SIZE), answers(pages, 6));
         for (Dictionary each : List.of(users, pages)) {
@@ -217,6 +221,15 @@ final class MakeStoredCluster extends Workbench {
     cli.run("drop", "moved", "--confirm", "moved").succeeded();
     cli.run("restore", "moved", "--from", "outputs/backup").succeeded();
     cli.run("resume", "moved").succeeded();
+  }
+
+  /** An import whose hold stands, with an erasure, under another name than its first. */
+  private void holdAndRename(String name) throws Exception {
+    cli.run("create", "arriving", "--shards", 2).succeeded();
+    cli.run("import", "arriving", write("held.csv", "value,code\nann,1\nzoe,2\nbob,3\n"))
+        .succeeded();
+    cli.run("erase", "arriving", write("gone.txt", "zoe\n"), "--confirm", "arriving").succeeded();
+    cli.run("rename", "arriving", name).succeeded();
   }
 
   private void writeOutputs() throws Exception {

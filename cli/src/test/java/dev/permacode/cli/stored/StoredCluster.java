@@ -49,6 +49,10 @@ record StoredCluster(Path folder) {
     }
   }
 
+  int format() {
+    return Integer.parseInt(toString().split("-", -1)[1]);
+  }
+
   Path cluster() {
     return folder.resolve("cluster");
   }

@@ -16,6 +16,8 @@ import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Frame;
+import dev.permacode.records.WitnessEntry;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.io.File;
@@ -106,7 +108,9 @@ final class StoredClusterTest {
       rerunOutputs(cluster.cli(folder), stored);
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
-        assertThat(log).content().doesNotContain("damaged", "checksum");
+        // At new addresses a named witness is not the cluster's until it is resumed.
+        assertThat(Files.readString(log).replaceAll(".*Loads wait for the witness.*", ""))
+            .doesNotContain("damaged", "checksum");
       }
     }
   }
@@ -156,7 +160,7 @@ final class StoredClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2", "3", "3-0.4.0", "4"})
+  @ValueSource(strings = {"2", "3", "3-0.4.0", "4", "4-0.5.0"})
   void kindsAndRetiredCodesStillHold(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
@@ -208,9 +212,10 @@ final class StoredClusterTest {
     }
   }
 
-  @Test
-  void whatFormat4AddedStillHolds() throws Exception {
-    StoredCluster stored = StoredCluster.ofFormat("4");
+  @ParameterizedTest
+  @ValueSource(strings = {"4", "4-0.5.0"})
+  void whatFormat4AddedStillHolds(String format) throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
@@ -229,6 +234,35 @@ final class StoredClusterTest {
       cli.run("drop", "moved", "--confirm", "moved").succeeded();
       cli.run("restore", "moved", "--from", "backup").succeeded();
       readMoved(cli);
+    }
+  }
+
+  @Test
+  void itsWitnessHoldsAndErasuresOutlastAnUpgradeAndARestart() throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat("4-0.5.0");
+    try (TestCluster cluster = new TestCluster()) {
+      copyToFreePorts(stored, cluster);
+      StoredCluster.copy(stored.outputs(), folder, ".*");
+      Path entry = filesNamed(folder.resolve("witness"), ".*entry").getFirst();
+      assertThat(
+              Frame.decode(WitnessEntry.class, Files.readAllBytes(entry), "entry").dictionaries())
+          .hasSize(9);
+      start(stored, cluster);
+      Cli cli = cluster.cli(folder);
+      assertThat(cli.run("upgrade").succeeded().out()).contains("level " + FormatLevel.newest());
+      cluster.stop().succeeded();
+      cluster.start().succeeded();
+
+      Files.writeString(folder.resolve("codes.txt"), "1\n2\n3\n");
+      Files.writeString(folder.resolve("ids.txt"), "cy\nbob\n");
+      for (String name : List.of("held", "held_later")) {
+        assertThat(cli.run("decode", name, "codes.txt", "--out", "-").succeeded().out())
+            .isEqualTo("ann\n\nbob\n");
+        cli.run("load", name, "ids.txt").failed(1, "resume");
+        cli.run("resume", name).succeeded();
+        assertThat(cli.run("load", name, "ids.txt", "--out", "-").succeeded().out())
+            .isEqualTo("4\n3\n");
+      }
     }
   }
 
@@ -336,14 +370,16 @@ final class StoredClusterTest {
     cluster.start().succeeded();
   }
 
-  private static void copyToFreePorts(StoredCluster stored, TestCluster cluster)
-      throws IOException {
+  private void copyToFreePorts(StoredCluster stored, TestCluster cluster) throws IOException {
     StoredCluster.copy(stored.cluster(), cluster.folder(), ".*");
     Path settingsFile = cluster.folder().resolve("cluster.json");
     ObjectNode settings = (ObjectNode) JsonMapper.shared().readTree(settingsFile);
     ArrayNode ports = settings.putArray("ports");
     int first = TestCluster.ports();
     IntStream.range(first, first + StoredCluster.NODES).forEach(ports::add);
+    if (Files.exists(stored.outputs().resolve("witness"))) {
+      settings.withObject("node_options").put("--witness", folder.resolve("witness").toString());
+    }
     JsonMapper.shared().writeValue(settingsFile, settings);
   }
 
@@ -417,7 +453,7 @@ final class StoredClusterTest {
     List<String> load =
         List.of("load", "pages", "visits.csv", "--column", "page", "--out", "table", "--id");
     Files.write(folder.resolve("visits.csv"), input.subList(0, 5));
-    if (!stored.equals(StoredCluster.ofFormat("4"))) {
+    if (stored.format() < 4) {
       cli.run(load, "visited").failed(1, "permacode adopt table");
       cli.run("adopt", "table", "bitmaps").succeeded();
     }

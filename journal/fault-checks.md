@@ -604,4 +604,5 @@ as a wrong column, as the manual says. The checker took every invalid load for a
 Giving the writers `--max-new` would have changed the workload, and hidden a guard that refuses too much. `Floods` excuses only that message, and only if the record shows over 10,000 unknown strings, tenfold growth,
 under 1% known, and three mostly known loads before. A review found its first form (415a5d32) too lenient: it divided by rows, and did not count those loads.
 Another found that the second (a1134216) took any version for the head, and overlooked strings that no confirmed load had brought. It now goes by the ledger.
+A third found that it overlooked versions that only readers had seen, and dated the head from the first part's start. The head is now no older than any version that anyone had seen when the last part began.
 The product counts a string once for each part that has it, and the checker once, so a load in parts that is right at a threshold could still raise a false alarm.

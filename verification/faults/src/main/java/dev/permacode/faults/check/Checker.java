@@ -69,10 +69,13 @@ public final class Checker {
           new LoadRules(ledger, findings, only(Event.Assigned.class, operations))
               .check(only(Load.class, operations), only(Altering.class, operations), inherited);
       operations.forEach(new ReadRules(ledger, findings)::check);
-      new TimeRules(ledger, findings).check(operations, earliestCommits);
+      Sightings sightings = new Sightings(ledger, operations);
+      new TimeRules(sightings, findings).check(operations, earliestCommits);
       ledgers.add(ledger);
       soFar.addAll(operations);
-      floods.add(new Floods(ledger, only(Load.class, soFar), only(Event.Assigned.class, soFar)));
+      floods.add(
+          new Floods(
+              ledger, sightings, only(Load.class, soFar), only(Event.Assigned.class, soFar)));
     }
     List<Load> runs = only(Load.class, all);
     only(Mixed.class, all).forEach(new MarkRules(ledgers, findings)::check);

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A flood of unknown strings may be refused as a wrong column. The calls are those of the ledger's
- * history and of earlier ones.
+ * history and of earlier ones. The sightings are only its own, since an earlier one's may be lost.
  */
-record Floods(Ledger ledger, List<Load> runs, List<Assigned> assigns) {
+record Floods(Ledger ledger, Sightings sightings, List<Load> runs, List<Assigned> assigns) {
   private record Sent(Call call, List<@Nullable String> values, Outcome outcome) {
     Sent(Load run) {
       this(run.call(), run.input().values(), run.outcome());
@@ -28,13 +28,14 @@ record Floods(Ledger ledger, List<Load> runs, List<Assigned> assigns) {
 
   /** Whether the run was refused as a flood, and was one at a head that it could have met. */
   boolean explainRefusalOf(Load refused) {
-    List<Sent> parts = partsOf(refused);
+    List<Sent> parts = partsOf(refused).stream().map(Sent::new).toList();
     Set<String> values = valuesOf(parts);
     long start = parts.stream().mapToLong(part -> part.call.startMicros()).min().orElseThrow();
-    long base = newestConfirmedBefore(start);
+    long base = newestKnownBefore(start);
     if (100 * (values.size() - countUnknown(values, base)) >= values.size()) {
       return false;
     }
+    long oldestHead = newestKnownBefore(whenEveryPartHadBegun(refused));
     long held = 0;
     int mostlyKnownLoads = 0;
     for (Version head : ledger.versions()) {
@@ -48,7 +49,7 @@ record Floods(Ledger ledger, List<Load> runs, List<Assigned> assigns) {
       if (distinct > 0 || head.added() > 0) {
         mostlyKnownLoads = 2 * head.added() < distinct ? mostlyKnownLoads + 1 : 0;
       }
-      if (head.number() >= base
+      if (head.number() >= oldestHead
           && mostlyKnownLoads >= 3
           && tellsOfFlood(refused.message(), countUnknown(values, head.number()), held)) {
         return true;
@@ -66,14 +67,39 @@ record Floods(Ledger ledger, List<Load> runs, List<Assigned> assigns) {
   }
 
   /** The run itself, and the latest run of each other part. */
-  private List<Sent> partsOf(Load refused) {
+  private List<Load> partsOf(Load refused) {
     Map<Integer, Load> parts = new HashMap<>();
     runsOf(refused.input().loadId())
         .filter(run -> run.call().startMicros() <= refused.call().endMicros())
         .sorted(Comparator.comparingLong(run -> run.call().startMicros()))
         .forEachOrdered(run -> parts.put(run.input().part(), run));
     parts.put(refused.input().part(), refused);
-    return parts.values().stream().map(Sent::new).toList();
+    return List.copyOf(parts.values());
+  }
+
+  /** A load is judged only once every part has reported. */
+  private long whenEveryPartHadBegun(Load refused) {
+    return partsOf(refused).stream()
+        .mapToLong(part -> earliestStart(part, refused))
+        .max()
+        .orElseThrow();
+  }
+
+  /** Any run with the part's input may have reported, unless it was turned away beforehand. */
+  private long earliestStart(Load part, Load refused) {
+    return runs.stream()
+        .filter(run -> run.input().equals(part.input()))
+        .filter(
+            run ->
+                run.outcome() == Outcome.UNKNOWN
+                    || run.call().endMicros() >= refused.call().startMicros())
+        .mapToLong(run -> run.call().startMicros())
+        .reduce(part.call().startMicros(), Math::min);
+  }
+
+  private long newestKnownBefore(long micros) {
+    long seen = sightings.highestBefore(micros).map(Sightings.Sighting::version).orElse(0L);
+    return Math.max(seen, newestConfirmedBefore(micros));
   }
 
   private long newestConfirmedBefore(long micros) {

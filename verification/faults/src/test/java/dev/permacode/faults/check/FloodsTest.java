@@ -26,6 +26,7 @@ class FloodsTest {
   private final List<Version> versions = new ArrayList<>();
   private final List<Load> runs = new ArrayList<>();
   private final List<Assigned> assigns = new ArrayList<>();
+  private final List<Event.Pinned> reads = new ArrayList<>();
   private long size;
 
   @ParameterizedTest
@@ -55,6 +56,25 @@ class FloodsTest {
     settle(200, 3);
     load(0, 210, COMMITTED);
     assertThat(explains(start, eachTwice(300, 20_300), flood(20_000, 200))).isEqualTo(isExplained);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, false", "97, true"})
+  void aVersionThatOnlyAReaderSawEndsTheOneBefore(long readAt, boolean isExplained) {
+    settle(200, 3);
+    load(0, 210, UNKNOWN);
+    reads.add(new Event.Pinned(at(readAt), true, 5, 210));
+    assertThat(explains(99, eachTwice(300, 20_300), flood(20_000, 200))).isEqualTo(isExplained);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"46, 47, true", "46, 56, false", "54, 52, false"})
+  void theHeadIsNoOlderThanTheLastPartToBegin(long otherStart, long start, boolean isExplained) {
+    settle(200, 3);
+    load(0, 210, COMMITTED);
+    Input other = new Input("flood", 1, 2, eachTwice(300, 20_300));
+    runs.add(new Load(new Call("d", 0, "test", otherStart, 99), other, RULED_OUT, null, null, ""));
+    assertThat(explains(start, eachTwice(300, 400), flood(20_000, 200))).isEqualTo(isExplained);
   }
 
   @Test
@@ -110,7 +130,8 @@ class FloodsTest {
     Ledger ledger = new Ledger(new Created("d", 1, false), versions, export, new Findings());
     Load refused =
         new Load(at(start), new Input("flood", 0, 2, values), RULED_OUT, null, null, message);
-    return new Floods(ledger, runs, assigns).explainRefusalOf(refused);
+    return new Floods(ledger, new Sightings(ledger, reads), runs, assigns)
+        .explainRefusalOf(refused);
   }
 
   private static String flood(long added, long held) {

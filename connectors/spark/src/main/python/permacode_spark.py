@@ -86,9 +86,12 @@ class Snapshot:
         """Like `encode`, but such a value gets null."""
         return _add_column(_reading(self._java, as_).find, frame, column)
 
-    def decode(self, frame: DataFrame, column: str) -> DataFrame:
-        """Adds the column `C_value`. A code that is not here, or not verified, fails the job."""
-        return _add_column(self._java.decode, frame, column)
+    def decode(self, frame: DataFrame, column: str, *, binary: bool = False) -> DataFrame:
+        """Adds the column `C_value`. A code that is not here, or not verified, fails the job.
+
+        So does a value that is not UTF-8, unless the column is to be `binary`.
+        """
+        return _add_column(self._java.decodeBinary if binary else self._java.decode, frame, column)
 
     def vouch(self, frame: DataFrame, column: str) -> DataFrame:
         """The frame, on your word that the column's codes are this version's.

@@ -25,6 +25,8 @@ class WrapperChecks(unittest.TestCase):
         self.assertEqual(loaded.frame.collect(), users.latest().encode(numbers, "n").collect())
         decoded = users.latest().decode(loaded.frame, "n_code").collect()
         self.assertEqual([row.n_code_value for row in decoded[:3]], [None, "1", "2"])
+        as_bytes = users.latest().decode(loaded.frame, "n_code", binary=True).collect()
+        self.assertEqual(as_bytes[1].n_code_value, b"1")
         self.assertEqual({row.n_code for row in before.find(numbers, "n").collect()}, {None})
         with self.assertRaisesRegex(Exception, "not in version"):
             before.encode(numbers, "n").collect()

@@ -10,7 +10,9 @@ import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.Iterator;
+import org.apache.hadoop.io.Text;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -20,12 +22,13 @@ import org.apache.spark.sql.types.DataTypes;
  *
  * @param assumeSame whether the user has vouched for all of the session's codes
  */
-record Decoding(Target target, Mark mark, String column, boolean assumeSame) implements Addition {
+record Decoding(Target target, Mark mark, String column, boolean assumeSame, boolean isBinary)
+    implements Addition {
   private static final int WINDOW_ROWS = 1 << 13;
 
   @Override
   public DataType type() {
-    return DataTypes.StringType;
+    return isBinary ? DataTypes.BinaryType : DataTypes.StringType;
   }
 
   @Override
@@ -47,10 +50,10 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame) imp
   public Worker start(int partition) {
     Snapshot snapshot = target.snapshotForTask(mark);
     Decoder decoder = snapshot.decoder();
-    return window -> cellsOf(decoder.decode(nextCodes(window, snapshot, partition)));
+    return window -> cellsOf(decoder.decode(nextCodes(window, snapshot, partition)), partition);
   }
 
-  private static Cells cellsOf(Iterator<Decoder.Part> parts) {
+  private Cells cellsOf(Iterator<Decoder.Part> parts, int partition) {
     return new Cells() {
       private Strings values = parts.next().values();
       private int rowsBefore;
@@ -65,10 +68,24 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame) imp
         if (values.isNull(index)) {
           into.setNullAt(0);
         } else {
+          if (!isBinary) {
+            requireText(values, index, partition);
+          }
           into.write(0, values.bytes(), values.start(index), values.length(index));
         }
       }
     };
+  }
+
+  /** Spark replaces any other bytes in a string, and so makes one value of several. */
+  private static void requireText(Strings values, int index, int partition) {
+    try {
+      Text.decode(values.bytes(), values.start(index), values.length(index), /* replace= */ false);
+    } catch (CharacterCodingException e) {
+      throw PermacodeException.invalid(
+          "A value in partition %d is not UTF-8. Get its bytes with decodeBinary, binary=True in Python, or permacode_decode_binary."
+              .formatted(partition));
+    }
   }
 
   /** Moves the window on. It fails on a code that is not in use in the version. */

@@ -12,12 +12,14 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.nio.channels.Channels;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.ipc.ReadChannel;
@@ -89,8 +91,10 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
         ParquetFileReader.open(
             HadoopInputFile.fromStatus(status, hadoop.value()),
             HadoopReadOptions.builder(hadoop.value(), file).build())) {
-      Map<String, String> footer = keysOf(reader.getFooter());
-      List<Mark> marks = marksIn(footer);
+      Comparator<String> names = orderOfNames(reader.getFooter());
+      Map<String, String> footer = new TreeMap<>(names);
+      footer.putAll(reader.getFileMetaData().getKeyValueMetaData());
+      List<Mark> marks = marksIn(footer, name -> names.compare(name, column) == 0);
       if (marks.isEmpty()) {
         return HighestCode.hasOnlyNulls(reader, column)
             ? Optional.empty()
@@ -118,9 +122,11 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
     }
   }
 
-  private List<Mark> marksIn(Map<String, String> footer) throws IOException {
-    Map<String, String> arrows = arrowsMetadata(footer.get(ARROW_SCHEMA_KEY));
-    Map<String, String> sparks = sparksMetadata(footer.getOrDefault(SPARK_SCHEMA_KEY, "{}"));
+  private List<Mark> marksIn(Map<String, String> footer, Predicate<String> isColumn)
+      throws IOException {
+    Map<String, String> arrows = arrowsMetadata(footer.get(ARROW_SCHEMA_KEY), isColumn);
+    Map<String, String> sparks =
+        sparksMetadata(footer.getOrDefault(SPARK_SCHEMA_KEY, "{}"), isColumn);
     return MarkKeys.findAll(
             column,
             key -> Stream.ofNullable(footer.get(key)),
@@ -130,10 +136,11 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
         .toList();
   }
 
-  private Map<String, String> sparksMetadata(String schema) throws IOException {
+  private static Map<String, String> sparksMetadata(String schema, Predicate<String> isColumn)
+      throws IOException {
     Map<String, String> own = new HashMap<>();
     for (JsonNode field : JSON.readTree(schema).path("fields")) {
-      if (field.path("name").asText().equalsIgnoreCase(column)) {
+      if (isColumn.test(field.path("name").asText())) {
         JsonNode metadata = field.path("metadata");
         metadata.fieldNames().forEachRemaining(key -> own.put(key, metadata.get(key).asText()));
       }
@@ -141,14 +148,15 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
     return own;
   }
 
-  private Map<String, String> arrowsMetadata(@Nullable String base64) {
+  private static Map<String, String> arrowsMetadata(
+      @Nullable String base64, Predicate<String> isColumn) {
     Map<String, String> own = new HashMap<>();
     if (base64 != null) {
       try (ReadChannel in =
           new ReadChannel(
               Channels.newChannel(new ByteArrayInputStream(Base64.getDecoder().decode(base64))))) {
         MessageSerializer.deserializeSchema(in).getFields().stream()
-            .filter(field -> field.getName().equalsIgnoreCase(column))
+            .filter(field -> isColumn.test(field.getName()))
             .forEach(field -> own.putAll(field.getMetadata()));
       } catch (IOException | RuntimeException notUnderstood) {
         // Spark reads the file without that schema, which may be of a newer Arrow than its own.
@@ -157,10 +165,12 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
     return own;
   }
 
-  /** In any letter case, as Spark's columns are. */
-  private static Map<String, String> keysOf(ParquetMetadata footer) {
-    Map<String, String> keys = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    keys.putAll(footer.getFileMetaData().getKeyValueMetaData());
-    return keys;
+  /** Spark finds a column in any letter case, unless the file has it in several. */
+  private Comparator<String> orderOfNames(ParquetMetadata footer) {
+    long namesakes =
+        footer.getFileMetaData().getSchema().getFields().stream()
+            .filter(field -> field.getName().equalsIgnoreCase(column))
+            .count();
+    return namesakes > 1 ? Comparator.naturalOrder() : String.CASE_INSENSITIVE_ORDER;
   }
 }

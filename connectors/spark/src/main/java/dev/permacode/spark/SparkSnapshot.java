@@ -64,9 +64,20 @@ public final class SparkSnapshot {
    * column that is not verified to be of this dictionary and history: see {@link #vouch}.
    */
   public Dataset<Row> decode(Dataset<Row> frame, String column) {
+    return decode(frame, column, false);
+  }
+
+  private Dataset<Row> decode(Dataset<Row> frame, String column, boolean isBinary) {
     boolean assumeSame = Target.assumesSame(frame.sparkSession());
     return codes(frame, column, "_value")
-        .add(new Decoding(target, snapshot.mark(), column, assumeSame));
+        .add(new Decoding(target, snapshot.mark(), column, assumeSame, isBinary));
+  }
+
+  /**
+   * Like {@link #decode}, which refuses a value that is not UTF-8, but the new column is binary.
+   */
+  public Dataset<Row> decodeBinary(Dataset<Row> frame, String column) {
+    return decode(frame, column, true);
   }
 
   /**
@@ -86,9 +97,10 @@ public final class SparkSnapshot {
         new Encoding(target, snapshot.mark(), rule, reading, Encoding.OnMiss.FAIL));
   }
 
-  Expression decoding(Expression codes) {
+  Expression decoding(Expression codes, boolean isBinary) {
     boolean assumeSame = Target.assumesSame(SparkSession.active());
-    return overCodes(codes, new Decoding(target, snapshot.mark(), nameOf(codes), assumeSame));
+    return overCodes(
+        codes, new Decoding(target, snapshot.mark(), nameOf(codes), assumeSame, isBinary));
   }
 
   Expression vouching(Expression codes) {

@@ -56,7 +56,14 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
     sql.register(
         "permacode_codes", ofOne(Bitmaps::codes), DataTypes.createArrayType(LongType, false));
     Catalyst.register(spark, "permacode_encode", given -> lookUp(given, SparkSnapshot::encoding));
-    Catalyst.register(spark, "permacode_decode", given -> lookUp(given, SparkSnapshot::decoding));
+    Catalyst.register(
+        spark,
+        "permacode_decode",
+        given -> lookUp(given, (at, codes) -> at.decoding(codes, false)));
+    Catalyst.register(
+        spark,
+        "permacode_decode_binary",
+        given -> lookUp(given, (at, codes) -> at.decoding(codes, true)));
     Catalyst.register(spark, "permacode_vouch", given -> lookUp(given, SparkSnapshot::vouching));
   }
 

@@ -66,6 +66,16 @@ class FooterChecks extends MarkChecks {
   }
 
   @Test
+  void aColumnDoesNotTakeTheMarkOfOneThatDiffersOnlyInCase() {
+    spark.conf().set("spark.sql.caseSensitive", true);
+    Dataset<Row> both =
+        stored("both", List.of(theirs.crossJoin(ours.withColumnRenamed("id_code", "ID_code"))));
+
+    assertThatThrownBy(() -> decoded(both.select("id_code"))).hasMessageContaining(FORKED);
+    assertThat(decoded(both.selectExpr("ID_code AS id_code"))).containsExactly("ann");
+  }
+
+  @Test
   void sparkSeesTheCommandsMarks() throws Exception {
     Dataset<Row> input =
         stored(

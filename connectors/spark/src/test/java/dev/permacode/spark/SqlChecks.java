@@ -7,6 +7,7 @@ import dev.permacode.testkit.Page;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,36 @@ class SqlChecks extends Checks {
         .containsExactly("[u7]");
     assertThatThrownBy(() -> rows("SELECT permacode_decode(count(*), $AT) FROM e GROUP BY c"))
         .hasStackTraceContaining("not verified");
+  }
+
+  @Test
+  void aLookupsArgumentKnowsItsPartition() {
+    users().loadValues(spark.table("events"), "who", "first");
+    rows(
+        "CREATE TEMP VIEW coded AS SELECT permacode_encode('u' || spark_partition_id(), $AT) AS c FROM range(0, 4, 1, 4)");
+    assertThat(sorted("SELECT permacode_decode(c, $AT) FROM coded"))
+        .containsExactly("[u0]", "[u1]", "[u2]", "[u3]");
+    assertThat(
+            rows("SELECT permacode_encode(CASE WHEN rand(1) < 0.5 THEN who END, $AT) FROM events"))
+        .hasSize(20_000);
+  }
+
+  @Test
+  void aValueThatIsNotTextIsDecodedOnlyAsBytes() {
+    Dataset<Row> coded = users().exact().load(spark.sql("SELECT X'FF00C3' AS id"), "id").frame();
+    coded.createOrReplaceTempView("coded");
+    SparkSnapshot snapshot = users().latest();
+    assertThatThrownBy(snapshot.decode(coded, "id_code")::collectAsList)
+        .hasStackTraceContaining("not UTF-8");
+    assertThat(
+            snapshot
+                .decodeBinary(coded, "id_code")
+                .selectExpr("hex(id_code_value)")
+                .head()
+                .getString(0))
+        .isEqualTo("FF00C3");
+    assertThat(sorted("SELECT hex(permacode_decode_binary(id_code, $AT)) FROM coded"))
+        .containsExactly("[FF00C3]");
   }
 
   @Test

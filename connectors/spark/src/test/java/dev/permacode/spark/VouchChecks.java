@@ -174,6 +174,8 @@ class VouchChecks extends MarkChecks {
             List.of(
                 ours,
                 ours.selectExpr("string(id_code) AS id_code"),
+                ours.selectExpr("coalesce(string(id_code), 'unknown') AS id_code"),
+                inFooters.selectExpr("trim('u' || id_code) AS id_code"),
                 ours.localCheckpoint(),
                 inFooters.withColumn("n", lit(1)).dropDuplicates("n"),
                 stored("days", List.of(spark.range(5, 6).toDF("id_code"), theirs))));
@@ -188,7 +190,7 @@ class VouchChecks extends MarkChecks {
         .hasMessageContaining("codes already");
     assertThat(plain.versions()).hasSize(1);
     assertThat(users().exact().load(ours, "id_code").result().added()).isEqualTo(1);
-    Dataset<Row> values = snapshot.decode(ours, "id_code").selectExpr("id_code_value AS id");
+    Dataset<Row> values = snapshot.decode(ours, "id_code").selectExpr("trim(id_code_value) AS id");
     assertThat(users().load(values, "id").result().added()).isZero();
   }
 }

@@ -41,7 +41,11 @@ public final class Rows {
     }
     Expression[] bound = columns.stream().map(each -> bind(each, input)).toArray(Expression[]::new);
     this.bound = bound;
-    this.batches = plan.execute().toJavaRDD().mapPartitions(rows -> pack(rows, bound, computed));
+    this.batches =
+        plan.execute()
+            .toJavaRDD()
+            .mapPartitionsWithIndex(
+                (partition, rows) -> pack(partition, rows, bound, computed), false);
     this.types = columns.stream().map(Expression::dataType).toList();
     this.column = computed ? input.size() : Catalyst.indexOf(input, (Attribute) matters);
   }
@@ -52,8 +56,10 @@ public final class Rows {
         : expression.mapChildren(child -> bind(child, input));
   }
 
-  private static Batcher pack(Iterator<InternalRow> rows, Expression[] columns, boolean computed) {
+  private static Batcher pack(
+      int partition, Iterator<InternalRow> rows, Expression[] columns, boolean computed) {
     UnsafeProjection projection = Catalyst.projection(List.of(columns));
+    projection.initialize(partition);
     Function<InternalRow, UnsafeRow> toUnsafe =
         row -> !computed && row instanceof UnsafeRow unsafe ? unsafe : projection.apply(row);
     return new Batcher(rows, toUnsafe);

@@ -38,6 +38,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.LongType;
 import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.StringType;
 
 /**
  * Follows columns back through a logical plan. Whatever is not on its two lists breaks the path, so
@@ -81,8 +82,8 @@ final class Tracer {
   }
 
   /**
-   * Goes on past each break, to all integers that the cells are worked out from. That can show that
-   * they may be codes, and never whose.
+   * Goes on past each break, to all integers and text that the cells are worked out from. That can
+   * show that they may be codes, and never whose.
    */
   Provenance suspectsOf(LogicalPlan plan, int position) {
     return walked(plan, position, true);
@@ -185,7 +186,7 @@ final class Tracer {
       } else if (passesBreaks) {
         arguments.stream()
             .filter(argument -> !(argument instanceof WindowSpecDefinition)) // It has no type.
-            .filter(argument -> hasIntegers(cells.dataType()) && hasIntegers(argument.dataType()))
+            .filter(argument -> mayHandOnCodes(cells) && mayHoldCodes(argument.dataType()))
             .forEach(argument -> expression(plan, argument, isCached));
       } else if (!(cells instanceof Literal constant && constant.value() == null)) {
         found.breaks().add("%s in %s".formatted(describe(cells), plan.nodeName()));
@@ -252,6 +253,17 @@ final class Tracer {
     return plan instanceof Join join
         ? join.left().isStreaming() && join.right().isStreaming()
         : plan instanceof Aggregate && plan.isStreaming();
+  }
+
+  /** A decode's text is its values. */
+  private static boolean mayHandOnCodes(Expression cells) {
+    return cells instanceof Lookup ? hasIntegers(cells.dataType()) : mayHoldCodes(cells.dataType());
+  }
+
+  private static boolean mayHoldCodes(DataType type) {
+    return type instanceof ArrayType array
+        ? mayHoldCodes(array.elementType())
+        : type instanceof IntegralType || type instanceof StringType;
   }
 
   private static boolean hasIntegers(DataType type) {

@@ -105,6 +105,12 @@ public final class Erased {
     return byShard.isEmpty();
   }
 
+  public long heapBytes() {
+    return byShard.values().stream()
+        .mapToLong(some -> 2L * Long.BYTES * some.positions.length)
+        .sum();
+  }
+
   public boolean has(int shard, long position) {
     return in(shard).has(position);
   }

@@ -174,6 +174,7 @@ public final class IndexUpkeep {
   private List<Run> build(ShardHolding shard, Chain chain, RunOutput output) {
     try {
       ShardIndex.View view = shard.index.view(spec, chain);
+      shard.index.aimAt(chain);
       return view.unindexed(Long.MAX_VALUE) == 0
           ? List.of()
           : ShardIndex.build(spec, view, Long.MAX_VALUE, output);

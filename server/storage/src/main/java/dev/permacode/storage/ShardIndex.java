@@ -45,6 +45,11 @@ final class ShardIndex {
   private volatile Head indexedThrough;
   private @Nullable Permits building;
 
+  /** What the runs that the upkeep is building will reach. By then the chain may be further on. */
+  private @Nullable Goal goal;
+
+  private record Goal(long digest, Head version) {}
+
   /** Searches leave the runs below this rank to the upkeep, which may be merging them. */
   private long claimed;
 
@@ -56,9 +61,13 @@ final class ShardIndex {
     return runs;
   }
 
-  /** The newest version that a view found to need no more runs. */
+  /** The newest version that is known to need no more runs. */
   Head indexedThrough() {
     return indexedThrough;
+  }
+
+  synchronized void aimAt(Chain chain) {
+    goal = new Goal(chain.digest(), chain.through());
   }
 
   Boundary end() {
@@ -144,6 +153,10 @@ final class ShardIndex {
       }
     } else if (endOf(runs).equals(new Boundary(run.firstRank(), run.parentDigest()))) {
       changed.add(run);
+      Goal aim = goal;
+      if (aim != null && aim.digest == run.digest()) {
+        indexedThrough = aim.version;
+      }
       bareWork.set(0);
     }
     runs = List.copyOf(changed);

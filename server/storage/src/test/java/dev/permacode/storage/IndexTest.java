@@ -346,4 +346,22 @@ class IndexTest {
           .hasMessageContaining("does not match its strings");
     }
   }
+
+  @Test
+  void aShardThatIsOnlyEverOneLoadShortIsNotFarBehind() {
+    // It does the searches, which would bring this one's index up to date.
+    TestReplica server = new TestReplica(reference, 2);
+    TestReplica.load(ids(0, 1100), server, replica);
+    for (int pass = 0; pass < IndexUpkeep.MANY_VERSIONS + 5; pass++) {
+      int first = 1100 * (pass + 1);
+      // Just before the new run is taken in.
+      replica.disk.afterRename =
+          () -> {
+            replica.disk.afterRename = () -> {};
+            TestReplica.load(ids(first, first + 1100), server, replica);
+          };
+      replica.holdings.indexUpkeep().run(1, _ -> {});
+      assertThat(replica.holdings.indexUpkeep().isFarBehind(replica.holdings.shard(0))).isFalse();
+    }
+  }
 }

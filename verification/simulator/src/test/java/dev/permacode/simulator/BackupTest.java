@@ -11,6 +11,7 @@ import dev.permacode.client.Loaded;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.protocol.NodeRequest;
@@ -328,5 +329,55 @@ class BackupTest extends ScriptedCluster {
     assertThat(call(it -> restoreAs(it, IDS, OptionalLong.of(1))).size()).isEqualTo(1);
     call(it -> it.resume(IDS, 2));
     assertThat(load(IDS, "007")).isEqualTo(1);
+  }
+
+  @Test
+  void aRestoreFromBeforeAStrayTakesLoadsOnceItsCodeIsRetired() {
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.BYTES)));
+    load(IDS, "5");
+    load(IDS, "007");
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    call(this::backUp);
+    call(it -> it.drop(IDS));
+    call(it -> restoreAs(it, IDS, OptionalLong.of(1)));
+    call(it -> it.resume(IDS, 2));
+
+    assertThat(load(IDS, "8")).isEqualTo(3);
+  }
+
+  @Test
+  void aSecondRestoreVouchesOnlyForStringsThatAreThereAndLoadsThatAreHeld() {
+    load(IDS, "apple");
+    call(this::backUp);
+    call(it -> it.drop(IDS));
+    call(this::restoreNewest);
+    scene.world.runFor(A_WHILE);
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(host -> host.drive().packs().forEach(host.drive()::loseFile));
+    cluster.hosts().forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+
+    assertThat(failure(Kind.UNAVAILABLE, this::restoreNewest)).contains("lack", "drop");
+    call(it -> it.drop(IDS));
+    call(this::restoreNewest);
+    call(it -> it.resume(IDS));
+    failure(Kind.EXISTS, this::restoreNewest);
+  }
+
+  @Test
+  void anUnfinishedRestoreNamesItsVersionOnceTheBackupHasALaterOne() {
+    load(IDS, "apple");
+    load(IDS, "banana");
+    call(this::backUp);
+    call(it -> it.drop(IDS));
+    Backup earlier = Backup.open(new LocalFile(folder), OptionalLong.of(1));
+    Watcher dying =
+        (_, _) -> {
+          throw PermacodeException.unavailable("It was killed.");
+        };
+    failure(Kind.UNAVAILABLE, it -> RestoreRun.restore(it, earlier, IDS, 3, dying));
+
+    assertThat(failure(Kind.EXISTS, this::restoreNewest)).contains("--version 1");
+    assertThat(call(it -> restoreAs(it, IDS, OptionalLong.of(1))).size()).isEqualTo(1);
   }
 }

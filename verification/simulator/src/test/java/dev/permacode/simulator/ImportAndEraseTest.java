@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Imports and erasures that meet a load which began before them, or a node that missed them. */
@@ -187,5 +188,24 @@ class ImportAndEraseTest {
     wide.host(0).losePower();
     wide.host(1).losePower();
     assertThat(wide.finish(client.start(_ -> old.decode(first)))).isCompletedExceptionally();
+  }
+
+  @Test
+  void anErasureIsRefusedOnceEarlierOnesFillTheirShareOfTheHeap() {
+    Scene small = new Scene(1, 3, 2, 3 << 20);
+    Scene.Client client = small.new Client();
+    Dictionary ids = client.open();
+    client.call(
+        _ ->
+            ids.load(
+                Strings.of(LongStream.range(0, 70_000).mapToObj(row -> "id-" + row).toList())));
+    Codes many = new Codes(LongStream.rangeClosed(1, 69_000).toArray());
+    client.call(_ -> ids.latest().erase(many));
+    small.world.runFor(Duration.ofSeconds(5));
+
+    CompletableFuture<?> more =
+        small.finish(client.start(_ -> ids.latest().erase(new Codes(new long[] {70_000}))));
+    assertThat(more.exceptionNow()).hasMessageContaining("more --memory");
+    assertThat(client.call(_ -> ids.latest().erase(many)).version()).isEqualTo(2);
   }
 }

@@ -235,6 +235,20 @@ public final class Lookups {
             .anyMatch(code -> version.importOf(code) != null);
   }
 
+  /** Those of the codes that the version has given to a string, in rising order. */
+  public long[] inUse(Lineage version, long[] codes) {
+    long[] given =
+        Arrays.stream(codes)
+            .filter(code -> code <= version.head().size() && !version.isRetired(code))
+            .sorted()
+            .toArray();
+    long[] positions = imported.positionsOf(version, given, given.length);
+    return IntStream.range(0, given.length)
+        .filter(i -> positions[i] != Codes.NONE)
+        .mapToLong(i -> given[i])
+        .toArray();
+  }
+
   long[] positionsOf(Lineage version, long[] codes, int count) {
     long[] positions = imported.positionsOf(version, codes, count);
     requireNoGap(codes, positions);

@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +128,8 @@ public final class ValueReader {
     Map<String, String> known = strays;
     if (known == null) {
       known = new HashMap<>();
-      long[] codes = LongStream.of(rule.strays()).filter(c -> c <= version.head().size()).toArray();
+      // A restore of an earlier version keeps the newest rule, and may have retired its strays.
+      long[] codes = lookups.inUse(version, rule.strays());
       Strings texts = lookups.decode(version, codes, Long.MAX_VALUE).orElseThrow();
       for (int row = 0; row < texts.count(); row++) {
         if (!texts.isNull(row)) {

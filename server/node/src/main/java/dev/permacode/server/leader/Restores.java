@@ -39,14 +39,23 @@ final class Restores {
     this.pulses = pulses;
   }
 
-  /** Whether an earlier try has made this very dictionary. */
+  /** Whether an earlier try has made this very dictionary, and nobody has resumed it since. */
   boolean hasBegun(CatalogRequest.BeginRestore request) {
-    return catalog
-        .layout(request.spec().name())
-        .map(Layout::spec)
-        .filter(it -> it.isRestored() && it.origin() == request.spec().origin())
-        .map(it -> catalog.restoreTarget(it.id()).orElse(catalog.head(it.id())))
-        .equals(Optional.of(request.target()));
+    Optional<Long> earlier =
+        catalog
+            .layout(request.spec().name())
+            .map(Layout::spec)
+            .filter(it -> it.isRestored() && it.origin() == request.spec().origin())
+            .map(DictionarySpec::id)
+            .filter(id -> catalog.restoredRule(id).isPresent());
+    Optional<Head> target = earlier.flatMap(catalog::restoreTarget);
+    if (target.isPresent() && target.get().version() != request.target().version()) {
+      throw new PermacodeException(
+          Kind.EXISTS,
+          "'%1$s' is an unfinished restore of version %2$d. Carry on with --version %2$d, or drop it first."
+              .formatted(request.spec().name(), target.get().version()));
+    }
+    return target.or(() -> earlier.map(catalog::head)).equals(Optional.of(request.target()));
   }
 
   Command begin(CatalogRequest.BeginRestore request, Layout layout) {
@@ -77,16 +86,20 @@ final class Restores {
           new Command.AddVersions(
               id, request.versions().stream().map(frame -> read(frame, layout.spec())).toList()));
       pulses.hurry();
-    } else if (catalog.restoreTarget(id).equals(Optional.of(catalog.head(id)))) {
+    } else if (catalog.restoreTarget(id).stream().allMatch(catalog.head(id)::equals)) {
+      // Even if an earlier try has finished, since its strings may have been lost.
       List<String> behind = nodesBehind(layout, catalog.head(id));
-      waitingFor = "These nodes lack some of its strings: " + StatusReport.names(behind) + ".";
-      if (behind.isEmpty()) {
+      if (behind.isEmpty() && catalog.isRestoring(id)) {
         office.propose(new Command.FinishRestore(id, layout.epoch()));
         pulses.hurry();
       }
+      boolean isWhole = behind.isEmpty() && !catalog.isRestoring(id);
+      waitingFor =
+          isWhole
+              ? ""
+              : "These nodes lack some of its strings: " + StatusReport.names(behind) + ".";
     }
-    boolean isWhole = !catalog.isRestoring(id);
-    return new Reply.Restoring(catalog.head(id).version(), isWhole ? "" : waitingFor);
+    return new Reply.Restoring(catalog.head(id).version(), waitingFor);
   }
 
   private static VersionRecord read(byte[] frame, DictionarySpec spec) {

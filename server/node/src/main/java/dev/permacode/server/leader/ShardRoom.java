@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,17 @@ final class ShardRoom {
                     office.catalog.topology().member(node).address(),
                     Math.ceilDiv(needed, 1 << 20),
                     room >> 20));
+      }
+    }
+  }
+
+  /** Nodes keep the erased positions of their shards in memory for good. */
+  static void requireRoomToErase(Topology topology, long dictionary, Pulses pulses) {
+    for (int node : topology.layout(dictionary).nodes()) {
+      if (pulses.health(node).filter(health -> health.space().fullOfErasures()).isPresent()) {
+        throw PermacodeException.invalid(
+            "Node %s has no heap left for erased codes. Restart the nodes with more --memory, and run this again."
+                .formatted(topology.member(node).address()));
       }
     }
   }

@@ -61,6 +61,10 @@ final class Repairs {
     return fails;
   }
 
+  boolean mayBlameDisk() {
+    return fails && !lacksRoom && isDue();
+  }
+
   boolean lacksRoom() {
     return lacksRoom && isDue();
   }

@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
 
 /** This node's replica of each dictionary, opened when it is first needed. */
 final class Replicas implements AutoCloseable {
+  /** Even the least heap has this much to spare. */
+  private static final long LEAST_ERASURE_BYTES = 1 << 20;
+
   /** A file takes at least one block. */
   private static final long SMALLEST_LOAD_BYTES = 4096;
 
@@ -40,7 +43,7 @@ final class Replicas implements AutoCloseable {
     this.reserve = new Reserve(machine.scheduler());
     this.machine = machine;
     this.roundsAtRest = new Rounds<>(machine.scheduler(), it -> it.activity, TURNS_AT_REST);
-    this.space = new Reply.Space(0, List.of(), machine.memoryBytes());
+    this.space = new Reply.Space(0, List.of(), machine.memoryBytes(), false);
     this.opening = new Permits(machine.scheduler(), 1);
   }
 
@@ -169,9 +172,13 @@ final class Replicas implements AutoCloseable {
     long spare =
         reserve.measure(freeBytes, stored, allOpen().stream().anyMatch(Replica::isReceiving));
     diskFull = spare < 0;
+    long erasedBytes = holdings().stream().mapToLong(each -> each.erased().heapBytes()).sum();
     space =
         new Reply.Space(
-            Math.max(0, spare), diskFull ? stranded() : List.of(), machine.memoryBytes());
+            Math.max(0, spare),
+            diskFull ? stranded() : List.of(),
+            machine.memoryBytes(),
+            erasedBytes > Math.max(LEAST_ERASURE_BYTES, machine.memoryBytes() / 3));
   }
 
   private List<Reply.Stranded> stranded() {

@@ -64,7 +64,7 @@ class ShardRoomTest {
             false,
             false,
             Optional.empty(),
-            new Reply.Space(0, List.of(), 32 << 20),
+            new Reply.Space(0, List.of(), 32 << 20, false),
             false,
             List.of()));
 

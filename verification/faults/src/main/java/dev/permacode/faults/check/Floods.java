@@ -44,11 +44,12 @@ record Floods(Ledger ledger, Sightings sightings, List<Load> runs, List<Assigned
           && senders.stream().allMatch(it -> it.call.startMicros() > refused.call().endMicros())) {
         break;
       }
-      held += head.added();
-      int distinct = valuesOf(senders).size();
-      if (distinct > 0 || head.added() > 0) {
-        mostlyKnownLoads = 2 * head.added() < distinct ? mostlyKnownLoads + 1 : 0;
+      if (isFlood(head.added(), held)) {
+        mostlyKnownLoads = 0;
+      } else if (2 * head.added() < valuesOf(senders).size()) {
+        mostlyKnownLoads++;
       }
+      held += head.added();
       if (head.number() >= oldestHead
           && mostlyKnownLoads >= 3
           && tellsOfFlood(refused.message(), countUnknown(values, head.number()), held)) {
@@ -58,9 +59,12 @@ record Floods(Ledger ledger, Sightings sightings, List<Load> runs, List<Assigned
     return false;
   }
 
+  private static boolean isFlood(long added, long held) {
+    return added > 10_000 && added > 9 * held;
+  }
+
   private static boolean tellsOfFlood(String message, long added, long held) {
-    return added > 10_000
-        && added > 9 * held
+    return isFlood(added, held)
         && message.contains(
             String.format(Locale.ROOT, "add %,d strings to the %,d of", added, held))
         && message.contains("it has hardly any known ones");

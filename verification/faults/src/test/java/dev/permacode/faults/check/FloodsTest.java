@@ -86,11 +86,13 @@ class FloodsTest {
   }
 
   @Test
-  void assigningNewStringsEndsTheMostlyKnownLoads() {
+  void onlyAFloodEndsTheMostlyKnownLoads() {
     settle(200, 3);
     Version version = next(300);
     assigns.add(new Assigned(at(50), eachTwice(200, 300), COMMITTED, version.number(), null));
-    assertThat(explains(99, eachTwice(300, 20_300), flood(20_000, 300))).isFalse();
+    assertThat(explains(99, eachTwice(300, 20_300), flood(20_000, 300))).isTrue();
+    load(300, 10_400, COMMITTED);
+    assertThat(explains(99, eachTwice(10_400, 110_400), flood(100_000, 10_400))).isFalse();
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskSpeed;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,6 +116,33 @@ class SlowDisksTest implements Observer {
 
     assertThat(load(known.subList(0, 120)).strikes).isOne();
     assertThat(Duration.ofNanos(struckAtNanos - start)).isLessThan(Duration.ofSeconds(8));
+  }
+
+  @Test
+  void aLongReadThatAdvancesIsNotSentAgain() throws Exception {
+    scene.cluster.hosts().forEach(host -> host.drive().slowBy(10));
+    long start = scene.world.nanos();
+    List<Duration> sentAfter = new ArrayList<>();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (request instanceof NodeRequest.Encode) {
+              sentAfter.add(scene.since(start));
+            }
+          }
+        });
+    Strings rows = Strings.of(known.subList(0, RETURNING));
+    var read = scene.new Client().start(it -> it.dictionary("ids").latest().find(rows));
+    scene.world.runUntil(read::isDone, Scene.LIMIT.multipliedBy(10));
+    assertThat(scene.since(start)).as("the read is long").isGreaterThan(Duration.ofSeconds(15));
+
+    KnownIssue.expectFailure(
+        "slow-read-is-taken-for-hung",
+        () -> {
+          assertThat(read).isCompleted();
+          assertThat(sentAfter).allMatch(time -> time.toSeconds() < 10);
+        });
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A slow read is taken for hung
+
+**Found by:** the simulator, with seed 7105283 at 78d2137f.
+
+**How it showed:** After a `resume`, a pinned read took 98 s, and the next load ended 13 s past the check's two minutes.
+
+**Cause:** The first guess was that the read is simply long, and the check too tight. The trace says otherwise. With this seed's 2-bit hash, one `Encode`
+needs about 32 s of disk. `Node.vitals` gives the age of its oldest running lookup as the time that it has stood still, so the client gave the request up
+after 30 s, twice. The answers came 2 and 5 s later. Only the third try was waited for. Two thirds of the time is the product's, so the check stays as it is.
+
+A read that outlasts the client's timeout on a slow disk fails in the same way, though it is advancing.
+
+**Fix:** None yet. A lookup should report each read that ends, as a load's search reports its steps.
+
+**Test:** `SlowDisksTest.aLongReadThatAdvancesIsNotSentAgain`, which is expected to fail.

@@ -154,3 +154,19 @@ codes, and no longer finishes as it is. `ValueChecks` has the same check with a 
 
 The rule for writes first looked at a plan's root, and below `WITH`. Spark 4 runs `FROM src INSERT ... INSERT ...` as one union of commands, so both tables' files kept the mark that
 Spark chose, and another dictionary's codes decoded to the wrong people. The rule now looks for writes at any depth, which also replaces the case for `WITH`.
+
+## Marks that Python carries
+
+pyarrow gives a joined table the first part's metadata, and pandas keeps `attrs` whatever becomes of a column. So a mark there proves nothing by itself. But to filter a coded table and decode it is ordinary.
+
+| Option | Outcome |
+|---|---|
+| An extension type of Arrow's that names the dictionary | Tried with pyarrow 23. `equal`, `max`, `unique`, `count_distinct`, `sort_by` and `group_by` all failed on it, and codes are there to be counted. |
+| The number of rows | It misses a column that is replaced. |
+| A digest that ignores order, or a check that the codes are among the call's | Codes are dense, so two dictionaries of one size have the same set. |
+| **A seal: the digest of the codes in order** | Chosen, for a whole column. A filter breaks it. Two tiny tables can have the same codes in the same order. |
+| **The values beside the codes** | Chosen, and it overrules the seal. It serves filtered tables, the command's outputs and older files. Rows whose bytes differ from the decoded ones are encoded, since only the dictionary knows its spellings. |
+| **A subclass of pandas' array, of the same dtype** | Chosen. A short list of steps hands the mark on, and any other loses it. pyarrow's arrays have no room for that. |
+
+That leaves pyarrow's codes with no values and no seal that fits. `ours[1:]` and `concat_tables([ours, theirs])[-1:]` can be equal in every byte, so both are refused until the user vouches.
+A seal in the command's footers would serve only an output of one file: a folder is read under its first footer, which is written before the other files' codes are known.

@@ -47,6 +47,8 @@ def new_client(url: str, pem: bytes | None) -> flight.FlightClient:
         ("grpc.keepalive_timeout_ms", _SILENCE_MILLIS),
         ("grpc.http2.ping_timeout_ms", _SILENCE_MILLIS),
         ("grpc.http2.max_pings_without_data", 0),
+        # Between gRPC's dials, which it would space up to 120 s apart, a retry fails untried.
+        ("grpc.max_reconnect_backoff_ms", int(1000 * _LONGEST_PAUSE_SECONDS)),
     ]
     return flight.connect(
         url, generic_options=options, tls_root_certs=pem, cert_chain=pem, private_key=pem

@@ -8,10 +8,12 @@ from pathlib import Path
 from typing import Generic, Literal, Self, TypeVar
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._calls import Caller, new_client
 from ._errors import Refused
-from ._frames import MARK, frame_of, mark_key
+from ._frames import Frame, frame_of
+from ._marks import MARK, SEAL, Seal, key_in_table, note_of
 
 Table = TypeVar("Table")
 _MOST_STREAMS = 4
@@ -27,13 +29,19 @@ class Coded(Generic[Table]):
     version: int
     size: int
     invalid: int
+    _seal: Seal
 
     def to_arrow(self) -> pa.Table:
         """The table with its mark where a Parquet file keeps it, for the command and Spark."""
         frame = frame_of(self.table)
-        arrow = frame.to_arrow(frame.names())
-        mark = {mark_key(self.column).encode(): self.mark}
-        return arrow.replace_schema_metadata((arrow.schema.metadata or {}) | mark)
+        arrow = frame.to_arrow()
+        notes = arrow.schema.metadata or {}
+        # pandas and Polars can change a table in place.
+        needs_mark = self.column in frame.names() and not frame.own_mark(self.column)
+        if needs_mark and self._seal.fits(arrow[self.column]):
+            for key, note in (MARK, self.mark), (SEAL, str(self._seal)):
+                notes[key_in_table(key, self.column).encode()] = note
+        return arrow.replace_schema_metadata(notes)
 
 
 @dataclass(frozen=True)
@@ -61,8 +69,8 @@ class Dictionary:
     ) -> Loaded[Table]:
         """Commits the column's new values as one version, and adds the column COLUMN_code."""
         load_id = str(uuid.uuid4()) if id is None else id
-        request = {"op": "load", "id": load_id, "as": kind, "exact": exact, "max_new": max_new}
-        coded, facts = self._code(table, column, request)
+        request = {"op": "load", "id": load_id, "exact": exact, "max_new": max_new}
+        coded, facts = self._code(table, column, kind, request)
         return Loaded(**vars(coded), load_id=load_id, new=int(facts[b"new"]))
 
     def encode(
@@ -75,8 +83,8 @@ class Dictionary:
         kind: str | None = None,
     ) -> Coded[Table]:
         """Adds the column COLUMN_code, and changes nothing in the dictionary."""
-        request = {"op": "encode", "version": version, "missing": missing, "as": kind}
-        return self._code(table, column, request)[0]
+        request = {"op": "encode", "version": version, "missing": missing}
+        return self._code(table, column, kind, request)[0]
 
     def decode(
         self,
@@ -88,31 +96,83 @@ class Dictionary:
         version: int | None = None,
         binary: bool = False,
     ) -> Table:
-        """Adds the column COLUMN_value. Codes with no mark need `assume_same`."""
+        """Adds the column COLUMN_value. Codes of no sure origin need `mark` or `assume_same`."""
         name = f"{column}_value"
         codes = _column_of(table, column, name)
-        if mark is None and not assume_same and not _has_mark(codes):
+        frame = frame_of(table)
+        is_vouched_for = mark is not None or assume_same or frame.own_mark(column)
+        if not is_vouched_for and note_of(codes, MARK) is None:
             raise Refused(
                 f"The codes of {column!r} have no mark, so they may be from another dictionary or"
                 " history. Give the mark= that came with them or, if you know that they are this"
                 " one's, assume_same=True."
             )
         request = {"op": "decode", MARK: mark, "version": version, "binary": binary}
-        return _with_answer(table, name, self._call(request, codes))
+        answer = self._call(request, codes)
+        if not is_vouched_for:
+            self._check_carried_mark(frame, column, codes, answer)
+        wider: Table = frame.plus(answer.field(0).with_name(name), answer.column(0))
+        return wider
+
+    def _check_carried_mark(
+        self, frame: Frame, column: str, codes: pa.Table, decoded: pa.Table
+    ) -> None:
+        """A table that is joined of several has the metadata of the first, for all of its rows."""
+        if codes.column(0).null_count == len(codes):
+            return
+        seal = Seal.parse(note_of(codes, SEAL))
+        source = column.removesuffix("_code")
+        if source != column and source in frame.names():
+            if self._are_codes_of(_sendable(frame, source), seal.kind, codes, decoded):
+                return
+            doubt = f"are not all those of the values in {source!r}"
+        elif seal.fits(codes.column(0)):
+            return
+        else:
+            doubt = "are not known to be those that their mark came with"
+        raise Refused(
+            f"The codes of {column!r} {doubt}. Some may be from another dictionary or history,"
+            " since tables and files that are joined keep only the first one's mark. Give the mark="
+            " that came with them or, if you know that all are this one's, assume_same=True."
+        )
+
+    def _are_codes_of(
+        self, values: pa.Table, kind: str | None, codes: pa.Table, decoded: pa.Table
+    ) -> bool:
+        cells, answers = values.column(0), decoded.column(0)
+        # An erased value decodes to null, which names nobody.
+        in_doubt = answers.is_valid()
+        if cells.type in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary()):
+            in_doubt = pc.and_(in_doubt, pc.not_equal(cells, answers).fill_null(True))
+        if not pc.any(in_doubt).as_py():
+            return True
+        # Only the dictionary knows which spellings are one value.
+        facts = decoded.schema.metadata
+        pin = {"version": int(facts[b"version"]), MARK: facts[MARK.encode()].decode()}
+        request = {"op": "encode", "missing": "null", "as": kind, **pin}
+        try:
+            again = self._call(request, values.filter(in_doubt)).column(0)
+        except Refused:
+            return False
+        return bool(again.equals(codes.column(0).filter(in_doubt).cast(again.type)))
 
     def _code(
-        self, table: Table, column: str, request: Mapping[str, object]
+        self, table: Table, column: str, kind: str | None, request: Mapping[str, object]
     ) -> tuple[Coded[Table], Mapping[bytes, bytes]]:
         name = f"{column}_code"
-        answer = self._call(request, _column_of(table, column, name))
+        answer = self._call({**request, "as": kind}, _column_of(table, column, name))
         facts = answer.schema.metadata
+        mark = answer.field(0).metadata[MARK.encode()].decode()
+        seal = Seal.of(answer.column(0), kind)
+        field = answer.field(0).with_name(name).with_metadata({MARK: mark, SEAL: str(seal)})
         coded = Coded(
-            _with_answer(table, name, answer),
+            frame_of(table).plus(field, answer.column(0)),
             name,
-            mark=answer.field(0).metadata[MARK.encode()].decode(),
+            mark=mark,
             version=int(facts[b"version"]),
             size=int(facts[b"size"]),
             invalid=int(facts[b"invalid"]),
+            _seal=seal,
         )
         return coded, facts
 
@@ -122,12 +182,16 @@ class Dictionary:
 
 def _column_of(table: object, column: str, new_name: str) -> pa.Table:
     frame = frame_of(table)
-    if frame.names().count(column) != 1:
-        raise Refused(f"The table needs one column {column!r}, and has {frame.names()}.")
     if new_name in frame.names():
         raise Refused(f"The table has a column {new_name!r} already. Rename or drop it.")
+    return _sendable(frame, column)
+
+
+def _sendable(frame: Frame, column: str) -> pa.Table:
+    if frame.names().count(column) != 1:
+        raise Refused(f"The table needs one column {column!r}, and has {frame.names()}.")
     try:
-        arrow = frame.to_arrow([column])
+        arrow = frame.column(column)
         field = arrow.field(0).with_type(_plain(arrow.field(0).type))
         chunks = [_spelled_out(chunk, field.type) for chunk in arrow.column(0).chunks]
     except (pa.ArrowException, OverflowError, TypeError, UnicodeError) as failure:
@@ -152,17 +216,6 @@ def _plain(kind: pa.DataType) -> pa.DataType:
     if pa.types.is_string_view(kind):
         return pa.large_string()
     return pa.large_binary() if pa.types.is_binary_view(kind) else kind
-
-
-def _has_mark(codes: pa.Table) -> bool:
-    field = codes.field(0)
-    in_table = mark_key(field.name).encode() in (codes.schema.metadata or {})
-    return in_table or MARK.encode() in (field.metadata or {})
-
-
-def _with_answer(table: Table, name: str, answer: pa.Table) -> Table:
-    wider: Table = frame_of(table).plus(answer.field(0).with_name(name), answer.column(0))
-    return wider
 
 
 class Gateway:

@@ -7,24 +7,24 @@ from typing import TYPE_CHECKING, Any, Protocol
 import pyarrow as pa
 
 from ._errors import Refused
+from ._marks import MARK, SEAL, Seal, key_in_table
 
 if TYPE_CHECKING:
     import pandas as pd
     import polars as pl
 
-MARK = "permacode.mark"
-
-
-def mark_key(column: str) -> str:
-    """Where a whole table's metadata keeps one column's mark."""
-    return f"{MARK}.{column}"
-
 
 class Frame(Protocol):
     def names(self) -> Sequence[str]: ...
 
-    def to_arrow(self, columns: Sequence[str]) -> pa.Table:
-        """With whatever marks the table keeps."""
+    def column(self, name: str) -> pa.Table:
+        """With whatever mark and seal the table keeps for it."""
+
+    def own_mark(self, name: str) -> str | None:
+        """A mark that can't have been carried over from other codes."""
+
+    def to_arrow(self) -> pa.Table:
+        """All that is to be saved."""
 
     def plus(self, field: pa.Field, cells: pa.ChunkedArray) -> Any:
         """A table of the same kind with one more column. This one stays as it is."""
@@ -48,8 +48,14 @@ class _Arrow:
     def names(self) -> Sequence[str]:
         return list(self.table.column_names)
 
-    def to_arrow(self, columns: Sequence[str]) -> pa.Table:
-        return self.table.select(columns)
+    def column(self, name: str) -> pa.Table:
+        return self.table.select([name])
+
+    def own_mark(self, name: str) -> None:
+        return None
+
+    def to_arrow(self) -> pa.Table:
+        return self.table
 
     def plus(self, field: pa.Field, cells: pa.ChunkedArray) -> pa.Table:
         return self.table.append_column(field, cells)
@@ -62,26 +68,52 @@ class _Pandas:
     def names(self) -> Sequence[str]:
         return list(self.table.columns)
 
-    def to_arrow(self, columns: Sequence[str]) -> pa.Table:
-        chosen = self.table[list(columns)]
-        for name, cells in chosen.items():
-            _refuse_zeros_in_fixed_bytes(name, cells)
-        arrow = pa.Table.from_pandas(chosen, preserve_index=False)
-        attrs = self.table.attrs
-        marks = {key: attrs[key] for key in map(mark_key, columns) if key in attrs}
-        return arrow.replace_schema_metadata(arrow.schema.metadata | marks)
+    def column(self, name: str) -> pa.Table:
+        arrow = _from_pandas(self.table[[name]], with_index=False)
+        return arrow.replace_schema_metadata(self._notes(name))
+
+    def own_mark(self, name: str) -> str | None:
+        from ._pandas_codes import mark_of
+
+        return mark_of(self.table[name].array)
+
+    def _notes(self, name: str) -> dict[str, str]:
+        if mark := self.own_mark(name):
+            return {key_in_table(MARK, name): mark}
+        keys = key_in_table(MARK, name), key_in_table(SEAL, name)
+        return {key: self.table.attrs[key] for key in keys if key in self.table.attrs}
+
+    def to_arrow(self) -> pa.Table:
+        index = self.table.index
+        only_numbers_rows = index.name is None and index.dtype.kind == "i"
+        arrow = _from_pandas(self.table, with_index=not only_numbers_rows)
+        notes = arrow.schema.metadata
+        for name, cells in zip(self.names(), arrow.columns, strict=False):
+            seal_key = key_in_table(SEAL, name)
+            seal = Seal.parse(self.table.attrs.get(seal_key))
+            if self.own_mark(name) or (seal.digest and seal.fits(cells)):
+                notes |= self._notes(name) | {seal_key: str(Seal.of(cells, seal.kind))}
+        return arrow.replace_schema_metadata(notes)
 
     def plus(self, field: pa.Field, cells: pa.ChunkedArray) -> "pd.DataFrame":
         import pandas as pd
 
+        from ._pandas_codes import MarkedCodes, marked
+
+        notes = {key.decode(): note.decode() for key, note in (field.metadata or {}).items()}
         wider = self.table.copy(deep=False)
         # NumPy's types would make floats of codes beside a null.
-        wider[field.name] = pd.arrays.ArrowExtensionArray(cells)
-        if field.metadata:
-            wider.attrs = wider.attrs | {
-                mark_key(field.name): field.metadata[MARK.encode()].decode()
-            }
+        kind = MarkedCodes if MARK in notes else pd.arrays.ArrowExtensionArray
+        wider[field.name] = marked(kind(cells), notes.get(MARK))
+        # These outlast a change of type, and pandas' own files.
+        wider.attrs = wider.attrs | {key_in_table(key, field.name): notes[key] for key in notes}
         return wider
+
+
+def _from_pandas(table: "pd.DataFrame", with_index: bool) -> pa.Table:
+    for name, cells in table.items():
+        _refuse_zeros_in_fixed_bytes(name, cells)
+    return pa.Table.from_pandas(table, preserve_index=with_index)
 
 
 def _refuse_zeros_in_fixed_bytes(name: object, cells: "pd.Series[Any]") -> None:
@@ -104,9 +136,15 @@ class _Polars:
     def names(self) -> Sequence[str]:
         return self.table.columns
 
-    def to_arrow(self, columns: Sequence[str]) -> pa.Table:
+    def column(self, name: str) -> pa.Table:
         # Not select, which takes some names for patterns.
-        return self.table[list(columns)].to_arrow()
+        return self.table[[name]].to_arrow()
+
+    def own_mark(self, name: str) -> None:
+        return None
+
+    def to_arrow(self) -> pa.Table:
+        return self.table.to_arrow()
 
     def plus(self, field: pa.Field, cells: pa.ChunkedArray) -> "pl.DataFrame":
         import polars as pl

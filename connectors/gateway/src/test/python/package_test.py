@@ -8,6 +8,7 @@ import unittest
 from contextlib import suppress
 from itertools import cycle
 from math import inf
+from pickle import dumps, loads
 from threading import Thread
 from typing import Any
 from unittest.mock import patch
@@ -95,6 +96,29 @@ class Package(unittest.TestCase):
         back = self.users.decode(bare, "u_code", assume_same=True)
         self.assertEqual(back["u_code_value"].to_list(), USERS)
 
+    def test_an_index_is_saved_unless_it_only_numbers_the_rows(self) -> None:
+        table = pd.DataFrame({"u": USERS, "site": list("abcd"), "event": [5, 6, 7, 8]})
+        for indexed in (
+            table.set_index("event"),
+            table.set_index(["site", "event"]),
+            table.set_index("site", drop=False),
+            table.set_index("site").rename_axis(None),
+        ):
+            saved = self.users.load(indexed, "u").to_arrow()
+            self.assertEqual(saved.num_columns, indexed.shape[1] + indexed.index.nlevels + 1)
+            self.assertEqual(saved.to_pandas().index.tolist(), indexed.index.tolist())
+        saved = self.users.load(table.iloc[[3, 0, 1]], "u").to_arrow()
+        self.assertEqual(saved.column_names, [*table.columns, "u_code"])
+
+    def test_a_gateway_that_is_away_is_dialled_as_often_as_a_call_is_tried(self) -> None:
+        table = pa.table({"u": USERS})
+        balancer = self.enterContext(Balancer([os.environ["FLIGHT"]]))
+        # Left to itself, gRPC would take over four minutes for so many.
+        balancer.hang_ups = 12
+        with patch("permacode._calls._LONGEST_PAUSE_SECONDS", 0.1):
+            users = self.enterContext(permacode.connect(balancer.url)).dictionary(self.users.name)
+            self.assertEqual(users.load(table, "u").version, 1)
+
     def test_a_mistake_is_named_and_commits_nothing(self) -> None:
         with self.assertRaisesRegex(permacode.Refused, "floating"):
             self.users.load(pd.DataFrame({"u": [7, None] * 3_000_000}), "u")
@@ -165,6 +189,89 @@ class Package(unittest.TestCase):
             permacode.connect(url, retry_seconds=0.5).dictionary("d").load(table, "u")
 
 
+class Marks(unittest.TestCase):
+    """Two dictionaries have the same codes, for different people."""
+
+    names = tuple(f"user{n}" for n in range(50))
+
+    def setUp(self) -> None:
+        gateway = self.enterContext(permacode.connect(os.environ["FLIGHT"]))
+        self.users, self.others = (gateway.dictionary(flight_caller.new_dictionary()) for _ in "ab")
+        self.rows = {"u": self.names, "n": range(50)}
+        self.other_rows = {"u": [f"other{n}" for n in range(50)], "n": range(50)}
+
+    def assert_refused(self, table: Any) -> None:
+        with self.assertRaisesRegex(permacode.Refused, "assume_same|different dictionaries"):
+            self.users.decode(table, "u_code")
+
+    def decoded(self, table: Any, **options: Any) -> tuple[str, ...]:
+        values = self.users.decode(table, "u_code", **options)["u_code_value"]
+        return tuple(pa.array(values).to_pylist())
+
+    def test_in_pandas_a_mark_does_not_stay_with_the_name(self) -> None:
+        hour = self.users.load(pd.DataFrame(self.rows), "u")
+        ours = hour.table.drop(columns="u")
+        theirs = self.others.load(pd.DataFrame(self.other_rows), "u").table.u_code
+        moved = ours.assign(x=theirs).drop(columns="u_code").rename(columns={"x": "u_code"})
+        back = self.others.decode(moved, "u_code")
+        self.assertEqual(back.u_code_value.tolist(), self.other_rows["u"])
+        patched = ours.copy()
+        patched.loc[10:, "u_code"] = theirs[10:]
+        for table in (
+            moved,
+            patched,
+            ours.assign(u_code=theirs.to_numpy()),
+            ours.assign(u_code=ours.u_code.where(ours.n < 9).fillna(theirs)),
+            ours.assign(u_code=ours.u_code.shift(1, fill_value=1)),
+            ours.assign(u_code=51 - ours.u_code),
+            pd.concat([ours, moved]),
+            ours[:9].merge(moved, on="u_code", how="outer"),
+        ):
+            self.assert_refused(table)
+        hour.table["u_code"] = theirs.to_numpy()
+        self.assertNotIn(b"permacode.mark.u_code", hour.to_arrow().schema.metadata)
+
+    def test_in_pandas_a_mark_goes_with_its_codes(self) -> None:
+        ours = self.users.load(pd.DataFrame(self.rows), "u").table.drop(columns="u")
+        few = ours[ours.n < 9]
+        for table in (
+            few,
+            few.sort_values("u_code").dropna().drop_duplicates(),
+            few.groupby("u_code").size().reset_index(name="rows"),
+            few.u_code.value_counts().reset_index(),
+            pd.DataFrame({"u_code": few.u_code.unique()}),
+            pd.DataFrame({"n": range(9)}).merge(ours),
+            pd.concat([few[:4], few[4:]]),
+        ):
+            self.assertCountEqual(self.decoded(table), self.names[:9])
+        ours.to_parquet("pandas.parquet")
+        for table in pd.read_parquet("pandas.parquet"), ours.astype("int32"), loads(dumps(ours)):
+            self.assertEqual(self.decoded(table), self.names)
+
+    def test_joined_tables_do_not_pass_under_the_first_ones_mark(self) -> None:
+        ours = self.users.load(pa.table(self.rows), "u").to_arrow()
+        theirs = self.others.load(pa.table(self.other_rows), "u").to_arrow()
+        os.mkdir("day")
+        pq.write_table(ours, "day/1.parquet", row_group_size=7)
+        pq.write_table(theirs, "day/2.parquet")
+        for day in pq.read_table("day"), pa.concat_tables([ours, theirs]):
+            for table in day, day[50:], day.drop("u"), day[50:].drop("u"):
+                self.assert_refused(table)
+        self.assertEqual(self.decoded(pq.read_table("day/1.parquet").drop("u")), self.names)
+
+    def test_codes_pass_beside_their_values_however_those_are_spelled(self) -> None:
+        hour = self.users.load(pa.table(self.rows), "u")
+        self.assertEqual(self.decoded(hour.table.take([7, 3])), ("user7", "user3"))
+        self.assertEqual(self.decoded(hour.table[:0].drop("u")), ())
+        self.assertEqual(self.decoded(hour.table[:1].drop("u"), mark=hour.mark), ("user0",))
+        for cells, kind in ([8, None, 7], None), (["8", None, "007"], "integer"):
+            numbers = self.users.load(pa.table({"u": cells}), "u", kind=kind, exact=not kind)
+            self.assertEqual(self.decoded(numbers.table[1:]), (None, "7"))
+        pq.write_table(pa.table(self.rows), "hour.parquet")
+        flight_caller.permacode("encode", self.users.name, "hour.parquet", "--column=u", "--out=o")
+        self.assertEqual(self.decoded(pq.read_table("o")), self.names)
+
+
 class Balancer(socketserver.ThreadingTCPServer):
     """Sends connections to its targets in rotation, and cuts the second after so many bytes."""
 
@@ -176,12 +283,15 @@ class Balancer(socketserver.ThreadingTCPServer):
         self.targets = enumerate(cycle(int(url.rpartition(":")[2]) for url in urls))
         self.cuts = (cut_up, cut_down)
         self.has_cut = False
+        self.hang_ups = 0
         self.sources: set[socket.socket] = set()
         self.silenced: set[socket.socket] = set()
         Thread(target=self.serve_forever, daemon=True).start()
 
     def finish_request(self, caller: Any, address: Any) -> None:
         number, port = next(self.targets)
+        if number < self.hang_ups:
+            return
         up, down = self.cuts if number == 1 else (inf, inf)
         with socket.create_connection(("127.0.0.1", port)) as gateway:
             Thread(target=self.copy, args=(gateway, caller, down), daemon=True).start()
@@ -269,7 +379,7 @@ class LargeCalls(unittest.TestCase):
                 writer.write_metadata(b"commit")
                 writer.done_writing()
             codes = pa.concat_tables(reader.read_all() for _, reader in streams)
-            back = self.users.decode(codes, codes.field(0).name)
+            back = self.users.decode(codes, codes.field(0).name, assume_same=True)
             self.assertEqual("".join(back.column(1).to_pylist()), "".join(batches))
 
     def test_no_stream_vouches_for_the_codes_of_another(self) -> None:

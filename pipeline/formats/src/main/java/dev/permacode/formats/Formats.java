@@ -1,6 +1,7 @@
 package dev.permacode.formats;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.parquet.ParquetFormat;
 import dev.permacode.formats.text.TextFormat;
 import java.io.IOException;
@@ -77,8 +78,11 @@ public final class Formats {
   }
 
   private static Optional<Input> partition(Source source, String column, ReadOptions options) {
+    // The partition's kind says nothing of the file's cells.
+    ReadOptions ofRows =
+        new ReadOptions(options.framing(), () -> ValueKind.BYTES, options.exact(), false);
     return Optional.ofNullable(Partition.folderOf(source, column))
-        .map(folder -> new Partition(source, of(source.name()).openRows(source, options), folder));
+        .map(folder -> new Partition(source, of(source.name()).openRows(source, ofRows), folder));
   }
 
   public static boolean hasColumns(String fileName) {

@@ -63,6 +63,11 @@ public final class Partition implements Input {
         .getBytes(ISO_8859_1);
   }
 
+  @Override
+  public Partition alone() {
+    return new Partition(source, rows.alone(), folder);
+  }
+
   public TableFile rows() {
     return rows;
   }

@@ -35,6 +35,14 @@ public interface TableFile {
     return OptionalLong.empty();
   }
 
+  /**
+   * These rows, for a reader of none of the file's own columns. It makes the checks of where rows
+   * start and end that reading a column would have made.
+   */
+  default TableFile alone() {
+    return this;
+  }
+
   /** Gives one value, or null, for each row of the section. An empty line gets a null. */
   Batches<Strings> repeat(int section, byte @Nullable [] value);
 

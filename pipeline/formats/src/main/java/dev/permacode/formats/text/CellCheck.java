@@ -69,6 +69,14 @@ final class CellCheck {
     }
   }
 
+  /** For a cell that becomes no value. */
+  void checkIsARow(Rows row) {
+    checkNotJoined(row);
+    if (isName(row)) {
+      throw BadRow.unlessExact(REPEATED_HEADER);
+    }
+  }
+
   private void checkNotJoined(Rows row) {
     if (ByteOrderMark.starts(row.value, row.valueStart, row.valueStart + row.valueLength)) {
       throw BadRow.unlessExact("the value starts with a byte order mark" + JOINED);

@@ -40,6 +40,11 @@ interface Dialect {
   /** Gives the check for one pass over a section, by its number. */
   IntFunction<RowCheck> checks(int sections);
 
+  /** The same, where no cell becomes a value. It refuses a header that may be a row. */
+  default IntFunction<RowCheck> checksOfRows(int sections) {
+    return checks(sections);
+  }
+
   /**
    * The same rows, which need not be checked or have their values found. Copies lack those columns.
    */

@@ -36,15 +36,10 @@ abstract class SectionReader<T> implements Batches<T> {
   }
 
   /** See {@link TableFile#repeat}. */
-  static Batches<Strings> repeating(Section section, byte @Nullable [] value) {
-    return repeating(section, value, section.open());
-  }
-
-  /** No cell becomes a value, so none is suspect. */
-  static OfValues repeating(Section section, byte @Nullable [] value, Rows parser) {
+  static OfValues repeating(Section section, RowCheck check, byte @Nullable [] value, Rows parser) {
     return new OfValues(
         section,
-        _ -> {},
+        check,
         parser,
         (rows, batch) -> {
           if (value == null || rows.isEmptyLine()) {

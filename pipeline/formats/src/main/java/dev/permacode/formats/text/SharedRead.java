@@ -36,12 +36,13 @@ public final class SharedRead {
   public Batches<List<Strings>> readValues(int index) {
     List<SectionReader.OfValues> readers = new ArrayList<>();
     for (Input column : columns) {
-      Section section = ((TextInput) rowsOf(column)).section(index);
+      TextInput text = (TextInput) rowsOf(column);
+      Section section = text.section(index);
       Rows parser =
           readers.isEmpty() ? section.open() : section.openOn(readers.getFirst().rows.window);
       SectionReader.OfValues reader =
           column instanceof Partition partition
-              ? SectionReader.repeating(section, partition.value(), parser)
+              ? text.repeat(index, partition.value(), parser)
               : SectionReader.values(section, parser);
       if (!readers.isEmpty()) {
         readers.getLast().lead(reader);

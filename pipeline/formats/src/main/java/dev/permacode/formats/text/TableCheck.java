@@ -19,6 +19,7 @@ final class TableCheck implements RowCheck {
   private final RowShape shape;
   private final Framing framing;
   private final boolean startsFile;
+  private final boolean ofValues;
   private final boolean mayHoldRows;
   private final boolean valueEndsRow;
 
@@ -30,14 +31,15 @@ final class TableCheck implements RowCheck {
   private final Consumer<TableEvidence> whenRead;
   private boolean startsWithName;
 
-  TableCheck(Table table, boolean startsFile, Consumer<TableEvidence> whenRead) {
+  TableCheck(Table table, boolean startsFile, boolean ofValues, Consumer<TableEvidence> whenRead) {
     this.table = table;
     this.startsFile = startsFile;
+    this.ofValues = ofValues;
     this.whenRead = whenRead;
     shape = table.shape();
     framing = table.file().framing();
-    mayHoldRows = !table.hasHeader() && framing.delimiter() == null;
-    valueEndsRow = shape.wanted() == shape.columns() - 1;
+    mayHoldRows = ofValues && !table.hasHeader() && framing.delimiter() == null;
+    valueEndsRow = ofValues && shape.wanted() == shape.columns() - 1;
     leavesReturns =
         shape.style() == CellStyle.ESCAPED || (shape.style() == CellStyle.RAW && !table.isLines());
     evidence = new TableEvidence(table);
@@ -64,7 +66,11 @@ final class TableCheck implements RowCheck {
     if (!plain && table.isLines() && shape.style() == CellStyle.RAW) {
       evidence.wholeRows.addReturns(row.value, row.valueStart, end);
     }
-    cells.check(row, plain);
+    if (ofValues) {
+      cells.check(row, plain);
+    } else {
+      cells.checkIsARow(row);
+    }
     evidence.alreadyUtf8.add(row);
     if (row.lacksLineBreak() && valueEndsRow && !row.valueIsQuoted) {
       evidence.openEnd = OpenEnd.of(row);

@@ -18,7 +18,27 @@ abstract class TableDialect implements Dialect {
 
   @Override
   public final IntFunction<RowCheck> checks(int sections) {
+    return checks(sections, true);
+  }
+
+  private IntFunction<RowCheck> checks(int sections, boolean ofValues) {
     FileEvidence<TableEvidence> whole = new FileEvidence<>(sections);
-    return section -> new TableCheck(table, section == 0, part -> whole.add(section, part));
+    return section ->
+        new TableCheck(table, section == 0, ofValues, part -> whole.add(section, part));
+  }
+
+  @Override
+  public final IntFunction<RowCheck> checksOfRows(int sections) {
+    if (table.hasHeader()
+        && table.names().stream().noneMatch(Table::isUsualName)
+        && !table.file().options().exact()) {
+      throw table
+          .file()
+          .source()
+          .invalid(
+              "none of its own columns is named, so its first row may or may not be a header. If it is"
+                  + " not, use --no-header. If it is, use --as-is.");
+    }
+    return checks(sections, false);
   }
 }

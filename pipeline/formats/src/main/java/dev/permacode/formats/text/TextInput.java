@@ -19,11 +19,20 @@ final class TextInput implements Input {
   private final Dialect dialect;
   private final List<Section> sections = new ArrayList<>();
 
+  private final List<Span> spans;
+  private final boolean isAlone;
+
   TextInput(TextFile file, Dialect dialect, int sectionBytes) {
+    this(file, dialect, dialect.sections(sectionBytes), false);
+  }
+
+  private TextInput(TextFile file, Dialect dialect, List<Span> spans, boolean isAlone) {
     this.file = file;
     this.dialect = dialect;
-    List<Span> spans = dialect.sections(sectionBytes);
-    IntFunction<RowCheck> checks = dialect.checks(spans.size());
+    this.spans = spans;
+    this.isAlone = isAlone;
+    IntFunction<RowCheck> checks =
+        isAlone ? dialect.checksOfRows(spans.size()) : dialect.checks(spans.size());
     for (Span span : spans) {
       int number = sections.size();
       sections.add(new Section(file, dialect, span, number == 0, () -> checks.apply(number)));
@@ -88,7 +97,18 @@ final class TextInput implements Input {
 
   @Override
   public Batches<Strings> repeat(int section, byte @Nullable [] value) {
-    return SectionReader.repeating(sections.get(section), value);
+    return repeat(section, value, section(section).open());
+  }
+
+  /** Beside a column of the file's own, the rows are checked as that is read. */
+  SectionReader.OfValues repeat(int index, byte @Nullable [] value, Rows parser) {
+    Section section = section(index);
+    return SectionReader.repeating(section, isAlone ? section.check() : _ -> {}, value, parser);
+  }
+
+  @Override
+  public TextInput alone() {
+    return new TextInput(file, dialect, spans, true);
   }
 
   @Override

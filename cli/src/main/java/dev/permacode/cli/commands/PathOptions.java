@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -95,21 +94,16 @@ final class PathOptions {
   /** Standard input is read twice, as any file is, so it is copied into {@code scratch}. */
   Opened open(List<String> paths, String standardInputStem, @Nullable String format, Path scratch)
       throws IOException, InterruptedException {
-    List<Location> locations = locationsOf(paths);
+    List<Location> locations =
+        paths.stream()
+            .filter(path -> !path.equals(STANDARD_STREAM))
+            .map(invocation::location)
+            .toList();
     NamelessFile copy = paths.contains(STANDARD_STREAM) ? copyStandardInput(scratch) : null;
     String name = standardInputStem + "." + Objects.requireNonNullElse(format, "txt");
     InputFile piped = copy == null ? null : InputFile.piped(name, new LocalFile(copy.path()));
-    return new Opened(new Selection(locations, piped, format, hidden, allowIncomplete), copy);
-  }
-
-  private List<Location> locationsOf(List<String> paths) throws IOException {
-    List<Location> locations = new ArrayList<>();
-    for (String path : paths) {
-      if (!path.equals(STANDARD_STREAM)) {
-        locations.addAll(invocation.location(path).matches());
-      }
-    }
-    return locations;
+    return new Opened(
+        new Selection(locations, piped, format, hidden, allowIncomplete).expanded(), copy);
   }
 
   private NamelessFile copyStandardInput(Path scratch) throws InterruptedException {

@@ -91,6 +91,11 @@ public interface Location {
     return List.of(this);
   }
 
+  /** Whether an entry of that name matches this pattern's last name. */
+  default boolean admits(String name) {
+    return name.equals(name());
+  }
+
   /** Null if nothing is here. */
   @Nullable Status status() throws IOException;
 

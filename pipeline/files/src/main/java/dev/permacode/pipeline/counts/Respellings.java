@@ -3,6 +3,7 @@ package dev.permacode.pipeline.counts;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.input.Globs;
+import dev.permacode.pipeline.input.Selection;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.HashMap;
@@ -21,10 +22,11 @@ public final class Respellings {
     this.synonyms = synonyms;
   }
 
-  public static void checkNoneMissed(List<Location> paths, Synonyms synonyms) throws IOException {
+  public static void checkNoneMissed(Selection selection, Synonyms synonyms) throws IOException {
     if (synonyms != Synonyms.BYTES) {
       Globs.forEachFolder(
-          paths.stream().filter(path -> BitmapFormat.of(path.name()) != null).toList(),
+          selection,
+          path -> BitmapFormat.of(path.name()) != null,
           new Respellings(synonyms)::check);
     }
   }

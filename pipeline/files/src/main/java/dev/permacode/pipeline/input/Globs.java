@@ -6,8 +6,9 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class Globs {
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
 
   /** A partition, a number or a date. Other folders side by side may have nothing in common. */
-  private static final Pattern ONE_OF_MANY = Pattern.compile("(?s).+=.*|[0-9][0-9T_.:-]*");
+  static final Pattern ONE_OF_MANY = Pattern.compile("(?s).+=.*|[0-9][0-9T_.:-]*");
 
   /** The PATHs, and the folders above them, from the PATHs up to the one that has them all. */
   private final List<Set<Location>> levels;
@@ -117,9 +118,12 @@ public final class Globs {
   }
 
   /** Refuses PATHs that pass over an unfinished job, or a restated one. */
-  static void checkNoneSkipped(List<Location> paths, Predicate<Unfinished> isAwaited)
+  static void checkNoneSkipped(Selection selection, Predicate<Unfinished> isAwaited)
       throws IOException {
-    for (Globs glob : of(paths, isAwaited)) {
+    for (Glob glob : Glob.in(selection)) {
+      glob.checkNoneSkipped(isAwaited);
+    }
+    for (Globs glob : of(selection.literals(), isAwaited)) {
       for (Unfinished skipped : glob.unfinished.values()) {
         if (glob.covers(skipped.folder().location())) {
           throw skipped.refusal();
@@ -127,30 +131,97 @@ public final class Globs {
       }
       glob.checkNoneRestated();
     }
+    checkNoneRestatedBeside(
+        selection.literals().stream()
+            .filter(path -> Formats.knows(path.name()))
+            .collect(Collectors.toSet()));
   }
 
-  /** A pattern that ends in {@code events.csv} doesn't match {@code events.r2.csv}. */
   private void checkNoneRestated() throws IOException {
     Predicate<String> isAlike = likenessTo(levels.getFirst(), true);
     for (Location folder : alike) {
-      try {
-        boolean isSkipped = !levels.get(1).contains(folder) && covers(folder);
-        for (String name : isSkipped ? folder.names() : Set.<String>of()) {
-          String before = Revision.nameBefore(name);
-          if (Formats.knows(name)
-              && !before.equals(name)
-              && isAlike.test(before)
-              && new OutputFolder(folder).hasRecords()) {
-            throw PermacodeException.invalid(
-                "These PATHs pass over %s, which a revision has renamed from %s."
-                        .formatted(folder.resolve(name), before)
-                    + " Name the folders themselves, or leave it out with --allow-incomplete.");
-          }
-        }
-      } catch (AccessDeniedException soNoGlob) {
-        // The shell could not have looked there either.
+      if (!levels.get(1).contains(folder) && covers(folder)) {
+        checkNoneRenamed(folder, namesIn(folder), _ -> true, isAlike);
       }
     }
+  }
+
+  /** In the files' own folders, if they are all that one pattern finds there. */
+  private static void checkNoneRestatedBeside(Set<Location> files) throws IOException {
+    if (files.size() < 2) {
+      return;
+    }
+    Map<Location, Set<String>> leftOut = new HashMap<>();
+    for (Location file : files) {
+      Location folder = Objects.requireNonNull(file.parent());
+      Set<String> names = leftOut.get(folder);
+      if (names == null) {
+        names = new TreeSet<>(Denials.ask(file, folder::names, Set.of()));
+        leftOut.put(folder, names);
+      }
+      names.remove(file.name());
+    }
+    // Hours 10 and 11 have a digit in common that their pattern need not have had.
+    for (UnaryOperator<String> blur :
+        List.<UnaryOperator<String>>of(
+            name -> name, name -> NUMBER.matcher(name).replaceAll("0"))) {
+      Predicate<String> narrowest =
+          narrowestPattern(files.stream().map(Location::name).map(blur).toList());
+      Predicate<String> admits = name -> narrowest.test(blur.apply(name));
+      if (leftOut.values().stream()
+          .flatMap(Set::stream)
+          .filter(FileNames::isPlain)
+          .noneMatch(admits)) {
+        for (var folder : leftOut.entrySet()) {
+          checkNoneRenamed(folder.getKey(), folder.getValue(), _ -> true, admits);
+        }
+      }
+    }
+  }
+
+  /** With the start and the end that all of the names have. */
+  private static Predicate<String> narrowestPattern(List<String> names) {
+    String start = commonStart(names);
+    String end = reversed(commonStart(names.stream().map(Globs::reversed).toList()));
+    return name -> name.startsWith(start) && name.endsWith(end);
+  }
+
+  private static String commonStart(List<String> names) {
+    String least = Collections.min(names);
+    int differsAt = Arrays.mismatch(least.toCharArray(), Collections.max(names).toCharArray());
+    return differsAt < 0 ? least : least.substring(0, differsAt);
+  }
+
+  private static String reversed(String name) {
+    return new StringBuilder(name).reverse().toString();
+  }
+
+  /** A pattern that ends in {@code events.csv} doesn't match {@code events.r2.csv}. */
+  static void checkNoneRenamed(
+      Location folder, Set<String> names, Predicate<String> isLeftOut, Predicate<String> isMeant)
+      throws IOException {
+    for (String name : names) {
+      String before = Revision.nameBefore(name);
+      if (Formats.knows(name)
+          && !before.equals(name)
+          && isMeant.test(before)
+          && isLeftOut.test(name)
+          && new OutputFolder(folder).hasRecords()) {
+        throw PermacodeException.invalid(
+            "These PATHs pass over %s, which a revision has renamed from %s."
+                    .formatted(folder.resolve(name), before)
+                + " Name the folders themselves, or leave it out with --allow-incomplete.");
+      }
+    }
+  }
+
+  /** Where it is denied, the shell could not have looked either. */
+  private <R> R ask(Denials.Question<R> question, R ifShut) throws IOException {
+    return Denials.ask(levels.getFirst().iterator().next(), question, ifShut);
+  }
+
+  private Set<String> namesIn(Location folder) throws IOException {
+    return ask(folder::names, Set.of());
   }
 
   /** Is given the names in a folder that the PATHs leave out, and those of theirs that it lacks. */
@@ -159,24 +230,39 @@ public final class Globs {
     void check(Location folder, Set<String> leftOut, Set<String> lacking);
   }
 
-  /** For each folder that a glob of these files would have looked in. */
-  public static void forEachFolder(List<Location> files, Misses misses) throws IOException {
-    for (Globs glob : of(files, _ -> false)) {
+  /** For each folder that a glob of such files has looked in, or would have. */
+  public static void forEachFolder(Selection selection, Predicate<Location> such, Misses misses)
+      throws IOException {
+    Set<Location> all = Set.copyOf(selection.paths());
+    for (Glob glob : Glob.in(selection)) {
+      Set<String> wanted =
+          glob.matches().stream().filter(such).map(Location::name).collect(Collectors.toSet());
+      for (Location folder : glob.folders) {
+        compare(folder, folder::names, wanted, all, misses);
+      }
+    }
+    for (Globs glob : of(selection.literals().stream().filter(such).toList(), _ -> false)) {
       Set<Location> paths = glob.levels.getFirst();
       Set<String> wanted = paths.stream().map(Location::name).collect(Collectors.toSet());
       for (Location folder : glob.alike.stream().filter(glob::covers).toList()) {
-        try {
-          Set<String> lacking = new HashSet<>(wanted);
-          lacking.removeIf(name -> paths.contains(folder.resolve(name)));
-          Set<String> leftOut = new TreeSet<>(lacking.isEmpty() ? Set.of() : folder.names());
-          lacking.removeAll(leftOut);
-          leftOut.removeIf(name -> paths.contains(folder.resolve(name)));
-          misses.check(folder, leftOut, lacking);
-        } catch (AccessDeniedException soNoGlob) {
-          // The shell could not have looked there either.
-        }
+        compare(folder, () -> glob.namesIn(folder), wanted, paths, misses);
       }
     }
+  }
+
+  private static void compare(
+      Location folder,
+      Denials.Question<Set<String>> names,
+      Set<String> wanted,
+      Set<Location> paths,
+      Misses misses)
+      throws IOException {
+    Set<String> lacking = new HashSet<>(wanted);
+    lacking.removeIf(name -> paths.contains(folder.resolve(name)));
+    Set<String> leftOut = new TreeSet<>(lacking.isEmpty() ? Set.of() : names.ask());
+    lacking.removeAll(leftOut);
+    leftOut.removeIf(name -> paths.contains(folder.resolve(name)));
+    misses.check(folder, leftOut, lacking);
   }
 
   /** Any folder, if the PATHs are all that there is, or else one that lies between theirs. */
@@ -201,32 +287,29 @@ public final class Globs {
       if (alone && chosen) {
         break;
       }
-      try {
-        boolean isNamed = levels.get(level + 1).contains(parent);
-        if (!isNamed) {
-          for (Unfinished run : Unfinished.in(new OutputFolder(parent))) {
-            if (isAwaited.test(run)) {
-              unfinished.put(parent.toString(), run);
-            }
+      boolean isNamed = levels.get(level + 1).contains(parent);
+      if (!isNamed) {
+        for (Unfinished run :
+            ask(() -> Unfinished.in(new OutputFolder(parent)), List.<Unfinished>of())) {
+          if (isAwaited.test(run)) {
+            unfinished.put(parent.toString(), run);
           }
         }
-        if (level == 0) {
-          alike.add(parent);
-          if (isNamed || chosen || unfinished.containsKey(parent.toString())) {
-            continue;
+      }
+      if (level == 0) {
+        alike.add(parent);
+        if (isNamed || chosen || unfinished.containsKey(parent.toString())) {
+          continue;
+        }
+      }
+      for (String name : namesIn(parent)) {
+        Location below = parent.resolve(name);
+        if (given.contains(below) || (isAlike.test(name) && FileNames.isPlain(name))) {
+          chosen |= level == 0;
+          if (level > 0 && ask(below::isFolder, false)) {
+            found.add(below);
           }
         }
-        for (String name : parent.names()) {
-          Location below = parent.resolve(name);
-          if (given.contains(below) || (isAlike.test(name) && FileNames.isPlain(name))) {
-            chosen |= level == 0;
-            if (level > 0 && below.isFolder()) {
-              found.add(below);
-            }
-          }
-        }
-      } catch (AccessDeniedException soNoGlob) {
-        // The shell could not have looked there either.
       }
     }
     return found;

@@ -44,15 +44,23 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
 
   /** The same, but its folders may have no files. */
   public static Inputs ofValuesOrNone(Selection selection, Part reader) throws IOException {
-    List<Location> paths = new ArrayList<>();
-    for (Location path : selection.paths()) {
-      if (FileNames.hasKnownEnding(path.name()) || !path.mayBeAnEmptyFolder()) {
-        paths.add(path);
+    Set<Location> empty = new HashSet<>();
+    Staging staging = new Staging();
+    for (Location path : selection.literals()) {
+      if (!FileNames.hasKnownEnding(path.name()) && path.mayBeAnEmptyFolder()) {
+        Location sign =
+            selection.allowIncomplete() ? null : staging.signAbove(path.real(), List.of());
+        if (sign != null) {
+          throw Staging.arriving(sign);
+        } else if (!staging.hasSeenAJob() || path.mayBeAnEmptyFolder()) {
+          empty.add(path);
+        }
       }
     }
-    return paths.isEmpty() && selection.piped() == null
+    Selection rest = selection.without(empty);
+    return rest.paths().isEmpty() && selection.piped() == null
         ? new Inputs(selection, List.of(), Set.of())
-        : find(selection.withPaths(paths), false, reader);
+        : find(rest, false, reader);
   }
 
   /** There may be none, as a finished output may have no files. */
@@ -61,47 +69,30 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   }
 
   /** No listing is atomic, so one counts only if no writer has changed its folders meanwhile. */
-  private static Inputs find(Selection selection, boolean codes, Part reader) throws IOException {
-    for (int look = 0; look < MOST_LOOKS; look++) {
-      List<Search> searches = new ArrayList<>();
-      Set<Location> noTables = new HashSet<>();
-      for (Location path : selection.paths()) {
-        searches.add(new Search(path, selection, noTables));
-      }
-      Outputs outputs = new Outputs(searches, codes, selection.reader());
+  private static Inputs find(Selection first, boolean codes, Part reader) throws IOException {
+    Selection selection = first;
+    for (int looks = 0; looks < MOST_LOOKS; looks++) {
+      Look look = new Look(selection, codes);
       try {
-        outputs.read();
-        Inputs inputs = among(searches, outputs, selection, codes, reader);
-        if (selection.allowIncomplete() || outputs.isUnchanged()) {
+        look.judge(reader);
+        Inputs inputs = among(look.searches, look.outputs, selection, codes);
+        if (selection.allowIncomplete() || look.stillHolds()) {
           return inputs;
         }
       } catch (IOException | PermacodeException e) {
-        if (outputs.isUnchanged()) {
+        if (look.stillHolds()) {
           throw e;
         }
       }
+      selection = selection.expanded();
     }
     throw PermacodeException.invalid(
         "Other commands keep writing to the input's folders. Try again when they have finished.");
   }
 
   private static Inputs among(
-      List<Search> searches, Outputs outputs, Selection selection, boolean codes, Part reader)
+      List<Search> searches, Outputs outputs, Selection selection, boolean codes)
       throws IOException {
-    if (!selection.allowIncomplete()) {
-      outputs.checkWhole(reader);
-      Set<String> commands = outputs.commands();
-      if (!commands.isEmpty()) {
-        Globs.checkNoneSkipped(
-            selection.paths(),
-            run -> commands.contains(run.command()) && !run.isOf(selection.reader()));
-      }
-      Tables.refuseIfGlobbed(
-          searches.stream()
-              .filter(search -> search.folders.isEmpty() && !search.files.isEmpty())
-              .map(search -> search.path)
-              .toList());
-    }
     // With nothing else to apply to, a format can only be meant to overrule the names.
     boolean overrules =
         selection.piped() == null
@@ -203,10 +194,17 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
 
   /**
    * Whether the file has no bytes, which no file of its format can. Hive leaves one with no ending
-   * for an empty bucket. One with an ending is what a crash or a copy under way leaves.
+   * for an empty bucket, and so do schedulers as flags. One with an ending is what a crash or a
+   * copy under way leaves.
    */
   private boolean isPlaceholder(InputFile file) {
     Source source = file.source();
+    String name = source.location().name();
+    if (source.sizeBytes() == 0 && !FileNames.hasKnownEnding(file.name()) && !name.contains(".")) {
+      // On MinIO an empty object hides the folder of its name from every listing.
+      return source.firstSeen().kind() == Location.Kind.FILE
+          && !Globs.ONE_OF_MANY.matcher(name).matches();
+    }
     if (source.sizeBytes() > 0 || !Formats.needsBytes(file.name())) {
       return false;
     }

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.OutputFolder;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +40,14 @@ final class Outputs {
   /** How a search names what is in a folder. */
   private record Way(Search search, String prefix) {}
 
+  private static final OutputFolder.Head NO_LOG =
+      new OutputFolder.Head(0, LogEntry.setting("", LogEntry.State.NEW));
+
   private final List<Placed> jobs = new ArrayList<>();
   private final List<Unfinished> unfinished = new ArrayList<>();
 
   /** The last entry of each touched folder's log, from before anything else there was read. */
-  private final Map<OutputFolder, Long> heads = new LinkedHashMap<>();
+  private final Map<OutputFolder, OutputFolder.Head> heads = new LinkedHashMap<>();
 
   private final Set<Location> outputFolders = new HashSet<>();
   private final Map<Location, List<Listed>> listings = new HashMap<>();
@@ -59,18 +64,17 @@ final class Outputs {
 
   private final List<Search> searches;
   private final boolean codes;
-  private final String reader;
+  private final Selection selection;
 
   /**
    * Of searches that have been made.
    *
    * @param codes whether the files are to hold codes. Other input may just lie beside an output.
-   * @param reader stands for the command that reads, whose own note may be above its input
    */
-  Outputs(List<Search> searches, boolean codes, String reader) {
+  Outputs(List<Search> searches, boolean codes, Selection selection) {
     this.searches = searches;
     this.codes = codes;
-    this.reader = reader;
+    this.selection = selection;
   }
 
   void read() throws IOException {
@@ -109,21 +113,29 @@ final class Outputs {
       try {
         takeIn(new OutputFolder(folder), files);
       } catch (AccessDeniedException e) {
-        if (trees.containsKey(folder) || isListable(folder)) {
+        if (!mayPassOver(folder)) {
           throw e;
         }
+        heads.remove(new OutputFolder(folder));
       }
     }
   }
 
-  /** A folder above, such as a home, may only let users pass through. */
-  private static boolean isListable(Location folder) throws IOException {
-    try {
-      var _ = folder.list(OutputFolder.RECORDS);
-      return true;
-    } catch (AccessDeniedException e) {
-      return false;
-    }
+  /**
+   * A folder above, such as a home, may only let users pass through. One whose files are read must
+   * show that it has no records.
+   */
+  private boolean mayPassOver(Location folder) throws IOException {
+    Denials.Question<Boolean> isShut =
+        () -> {
+          var _ = folder.list(OutputFolder.RECORDS);
+          return false;
+        };
+    return !trees.containsKey(folder)
+        && Denials.ask(searches.getFirst().path, isShut, true)
+        && (!parents.contains(folder)
+            || selection.allowIncomplete()
+            || !new OutputFolder(folder).hasRecords());
   }
 
   private List<Way> waysTo(Location folder) {
@@ -134,7 +146,7 @@ final class Outputs {
     Location folder = output.location();
     boolean touched = isTouched(folder);
     boolean mayBeOutput = output.mayHaveBookkeeping();
-    long head = touched && mayBeOutput && output.hasRecords() ? output.lastNumber() : 0;
+    OutputFolder.Head head = touched && mayBeOutput && output.hasRecords() ? output.head() : NO_LOG;
     if (touched) {
       heads.put(output, head);
     }
@@ -143,7 +155,8 @@ final class Outputs {
     }
     List<Unfinished> runs = new ArrayList<>();
     for (Unfinished run : Unfinished.in(output)) {
-      if (!run.isOf(reader) && (touched || run.isAnywhere() || anyIsTouched(folder, run.names()))) {
+      if (!run.isOf(selection.reader())
+          && (touched || run.isAnywhere() || anyIsTouched(folder, run.names()))) {
         runs.add(run);
       }
     }
@@ -162,10 +175,12 @@ final class Outputs {
     for (Unfinished run : runs) {
       isRead |= run.names().stream().map(folder::resolve).anyMatch(files::contains);
     }
+    // Its manifest is published last.
+    isRead |= head.entry().files().keySet().stream().map(folder::resolve).anyMatch(files::contains);
     if (isRead) {
       manifests.forEach(manifest -> jobs.add(new Placed(folder, manifest)));
       unfinished.addAll(runs);
-      if (head > 0 || !manifests.isEmpty() || !runs.isEmpty()) {
+      if (head.number() > 0 || !manifests.isEmpty() || !runs.isEmpty()) {
         outputFolders.add(folder);
       }
     }
@@ -194,18 +209,13 @@ final class Outputs {
     return all.stream().filter(manifest -> wanted.contains(manifest.job().wholeKey())).toList();
   }
 
-  /** Whether no log has grown since it was read, and no folder has come. */
-  boolean isUnchanged() throws IOException {
-    if (outputFolders.isEmpty() && heads.values().stream().allMatch(head -> head == 0)) {
-      return true;
-    }
+  boolean hasSeenAny() {
+    return !outputFolders.isEmpty() || heads.values().stream().anyMatch(head -> head.number() > 0);
+  }
+
+  boolean logsAreUnchanged() throws IOException {
     for (var head : heads.entrySet()) {
-      if (head.getKey().hasEntryAfter(head.getValue())) {
-        return false;
-      }
-    }
-    for (Search search : searches) {
-      if (search.hasMissedAFolder()) {
+      if (head.getKey().hasEntryAfter(head.getValue().number())) {
         return false;
       }
     }
@@ -323,23 +333,45 @@ final class Outputs {
     for (Placed placed : jobs) {
       byFolder.computeIfAbsent(placed.folder, _ -> new ArrayList<>()).add(placed.manifest);
     }
+    Parts.checkAllThere(byFolder, heads.keySet(), part);
     for (var head : heads.entrySet()) {
       Location folder = head.getKey().location();
-      if (head.getValue() > 0 && outputFolders.contains(folder)) {
-        checkAgainstLog(head.getKey(), byFolder.getOrDefault(folder, List.of()));
+      if (head.getValue().number() > 0 && outputFolders.contains(folder)) {
+        checkAgainstLog(head.getKey(), head.getValue(), byFolder.getOrDefault(folder, List.of()));
       }
     }
-    Parts.checkAllThere(byFolder, heads.keySet(), part);
+
     for (var folder : byFolder.entrySet()) {
       checkFiles(folder.getKey(), folder.getValue());
     }
   }
 
+  private static PermacodeException missing(Location folder, String name) throws IOException {
+    Location gone = folder.resolve(name);
+    while (Objects.requireNonNull(gone.parent()).status() == null) {
+      gone = gone.parent();
+    }
+    return incomplete(
+        folder,
+        "%s is missing (if it was deleted on purpose, run: permacode forget %s)"
+            .formatted(name, gone));
+  }
+
   /** A copy that deletes nothing, as {@code rsync} makes, keeps the files of every revision. */
-  private static void checkAgainstLog(OutputFolder folder, List<Manifest> manifests)
-      throws IOException {
-    if (manifests.isEmpty() && !folder.head().entry().manifests().isEmpty()) {
-      throw incomplete(folder.location(), "its manifests have gone");
+  private static void checkAgainstLog(
+      OutputFolder folder, OutputFolder.Head head, List<Manifest> manifests) {
+    Set<String> lacking = new TreeSet<>(head.entry().manifests().keySet());
+    for (Manifest manifest : manifests) {
+      if (manifest.place() instanceof Manifest.Revised) {
+        lacking.removeIf(name -> answersFor(manifest, ManifestName.parse(name)));
+      }
+    }
+    if (!lacking.isEmpty()) {
+      throw incomplete(
+          folder.location(),
+          manifests.isEmpty()
+              ? "its manifests have gone"
+              : "its log names " + lacking.iterator().next() + ", which is missing");
     }
     Map<String, Long> latest = new HashMap<>();
     List<Manifest> revised =
@@ -349,7 +381,7 @@ final class Outputs {
       latest.merge(revision.id(), revision.number(), Math::max);
     }
     boolean isMixed = Set.copyOf(latest.values()).size() > 1;
-    long floor = isMixed ? folder.head().state().floor() : 0;
+    long floor = isMixed ? head.state().floor() : 0;
     for (Manifest manifest : manifests) {
       boolean isReplaced =
           manifest.place() instanceof Manifest.Revised place
@@ -363,6 +395,16 @@ final class Outputs {
                 .formatted(manifest.files().firstKey(), manifest.job()));
       }
     }
+  }
+
+  /** The other parts of a DIR's load may lie in other PATHs, where {@link Parts} looks for them. */
+  private static boolean answersFor(Manifest found, @Nullable ManifestName wanted) {
+    ManifestName own = found.name(false);
+    return wanted != null
+        && wanted.idDigest().equals(own.idDigest())
+        && wanted.revision() == own.revision()
+        && wanted.part().count() == own.part().count()
+        && (wanted.part().equals(own.part()) || found.revised().below().isEmpty());
   }
 
   private void checkFiles(Location folder, List<Manifest> manifests) throws IOException {
@@ -388,14 +430,7 @@ final class Outputs {
           folder, name + " is in two manifests, so one job's file has replaced another's");
     }
     if (status == null) {
-      Location gone = file;
-      while (Objects.requireNonNull(gone.parent()).status() == null) {
-        gone = gone.parent();
-      }
-      throw incomplete(
-          folder,
-          "%s is missing (if it was deleted on purpose, run: permacode forget %s)"
-              .formatted(name, gone));
+      throw missing(folder, name);
     } else if (status.sizeBytes() != bytes) {
       throw changed(folder, name);
     }

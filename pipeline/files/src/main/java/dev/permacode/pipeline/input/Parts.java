@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
@@ -9,11 +10,14 @@ import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +30,13 @@ final class Parts {
   private final Map<String, List<Placed>> loads = new TreeMap<>();
 
   private final Set<OutputFolder> folders;
-  private @Nullable Set<String> excused;
+  private final Map<Location, List<Manifest>> manifests;
 
-  private Parts(Set<OutputFolder> touched) {
+  /** The folders whose logs excuse parts, by those parts' keys. */
+  private @Nullable Map<String, OutputFolder> excused;
+
+  private Parts(Map<Location, List<Manifest>> manifests, Set<OutputFolder> touched) {
+    this.manifests = manifests;
     folders = new LinkedHashSet<>(touched);
   }
 
@@ -40,7 +48,7 @@ final class Parts {
   static void checkAllThere(
       Map<Location, List<Manifest>> manifests, Set<OutputFolder> touched, Part reader)
       throws IOException {
-    Parts parts = new Parts(touched);
+    Parts parts = new Parts(manifests, touched);
     Set<List<Object>> fetched = new HashSet<>();
     for (var inFolder : manifests.entrySet()) {
       for (Manifest manifest : inFolder.getValue()) {
@@ -109,7 +117,13 @@ final class Parts {
       return;
     }
     for (int part = 0; part < job.parts(); part++) {
-      if (!finished.contains(part) && !excused().contains(job.partKey(part))) {
+      if (finished.contains(part)) {
+        continue;
+      }
+      OutputFolder excuser = excused().get(job.partKey(part));
+      if (excuser != null) {
+        checkNotSharedOutAfresh(standing, excuser);
+      } else {
         throw Outputs.incomplete(
             first.folder,
             job.describe(part)
@@ -119,11 +133,61 @@ final class Parts {
     }
   }
 
-  private Set<String> excused() throws IOException {
+  /**
+   * One part's folder may be restated alone. But a restatement in several parts, or one that has
+   * the input of a part that is left, has taken the place of the whole load.
+   */
+  private void checkNotSharedOutAfresh(List<Placed> left, OutputFolder restated)
+      throws IOException {
+    if (!(left.getFirst().manifest.place() instanceof Manifest.Revised old)) {
+      return;
+    }
+    for (Manifest newer : manifests.getOrDefault(restated.location(), List.of())) {
+      if (newer.place() instanceof Manifest.Revised place
+          && place.revision().number() > old.revision().number()
+          && (place.revision().id().equals(old.revision().id())
+              || restated.head().state().owner().equals(Optional.of(place.revision().id())))) {
+        Set<String> inputs = inputsOf(new Placed(restated.location(), newer));
+        for (Placed part : left) {
+          Set<String> own = inputsOf(part);
+          boolean isShare = part.manifest.listing() != 0;
+          if (!own.isEmpty()
+              && (newer.job().parts() > 1 || (isShare && !Collections.disjoint(own, inputs)))) {
+            throw PermacodeException.invalid(
+                "%s still holds %s, though revision %d in %s has taken that load's place."
+                        .formatted(
+                            part.folder, part.manifest.job(), place.revision().number(), restated)
+                    + " Delete that part's output, or take it too with --allow-incomplete.");
+          }
+        }
+      }
+    }
+  }
+
+  /** The paths that one part's files were made from, in its DIR and below. */
+  private Set<String> inputsOf(Placed part) {
+    Set<String> inputs = new HashSet<>();
+    List<Manifest> all = new ArrayList<>(List.of(part.manifest));
+    for (String below : part.manifest.revised().folders()) {
+      all.addAll(manifests.getOrDefault(part.folder.resolve(below), List.of()));
+    }
+    for (Manifest each : all) {
+      if (each.job().equals(part.manifest.job())) {
+        each.files()
+            .keySet()
+            .forEach(name -> inputs.add(each.inputOf(name).map(Manifest.Input::path).orElse(name)));
+      }
+    }
+    return inputs;
+  }
+
+  private Map<String, OutputFolder> excused() throws IOException {
     if (excused == null) {
-      excused = new HashSet<>();
+      excused = new HashMap<>();
       for (OutputFolder folder : folders) {
-        excused.addAll(folder.head().state().excusedParts());
+        for (String part : folder.head().state().excusedParts()) {
+          excused.put(part, folder);
+        }
       }
     }
     return excused;

@@ -42,14 +42,16 @@ final class Search {
   /** Those in which a job of Spark's or Hadoop's has finished. */
   private final Set<Location> finished = new HashSet<>();
 
-  private static final String SUCCESS = "_SUCCESS";
+  /** Whether a job that stages its files has left any sign. */
+  boolean hasSeenAJob;
 
   private final Map<Location, Set<String>> namesSeen = new LinkedHashMap<>();
   private final Selection selection;
   private final Set<Location> entered = new HashSet<>();
 
   /** The searches of one selection share the folders above them that are known to be no tables. */
-  Search(Location path, Selection selection, Set<Location> noTables) throws IOException {
+  Search(Location path, Selection selection, Set<Location> noTables, Staging staging)
+      throws IOException {
     this.path = path;
     this.selection = selection;
     Tables.refuseIfMarker(path);
@@ -57,15 +59,41 @@ final class Search {
     if (OutputFolder.isInRecords(path)) {
       return;
     } else if (status != null && FileNames.isUnfinished(path.name())) {
-      refuseUnfinished(path, status);
+      // The shell's listing is the one that counts.
+      Location folder = Objects.requireNonNull(path.parent());
+      refuseUnfinished(
+          path,
+          status,
+          selection.paths().stream()
+              .anyMatch(
+                  other -> other.name().equals(Staging.SUCCESS) && folder.equals(other.parent())));
     } else if (status != null && status.kind() == Location.Kind.FOLDER) {
       if (!FileNames.isLeftoverFolder(path.name())) {
         Tables.refuseAbove(path.real(), noTables);
+        // Before the listing too, as a job that ends during that leaves no sign.
+        refuseIfStagedAbove(staging);
         search(path, "", false);
+        refuseIfStagedAbove(staging);
       }
     } else if (isWanted(path.name()) || (status == null && !FileNames.isLeftover(path.name()))) {
       files.add(new Found(path.name(), path, false, status));
     }
+  }
+
+  private void refuseIfStagedAbove(Staging staging) throws IOException {
+    Location sign = selection.allowIncomplete() ? null : staging.signAbove(path.real(), files);
+    if (sign != null) {
+      throw Staging.arriving(sign);
+    }
+  }
+
+  /** With versioning, MinIO goes on listing a prefix whose keys have all been deleted. */
+  static boolean isPhantom(Location folder) throws IOException {
+    Location above = folder.parent();
+    return above != null
+        && folder.mayBeAnEmptyFolder()
+        && above.list(folder.name()).containsKey(folder.name())
+        && folder.mayBeAnEmptyFolder();
   }
 
   /** A shell's {@code folder/*} brings markers, manifests and leftovers with it. */
@@ -83,7 +111,7 @@ final class Search {
     }
     folders.putIfAbsent(real, prefix);
     SortedMap<String, Location.Status> entries = folder.list("");
-    if (entries.isEmpty() && folder.status() == null) {
+    if (entries.isEmpty() && folder.status() == null && !isPhantom(folder)) {
       throw new NoSuchFileException(folder.toString());
     }
     Tables.refuse(folder, entries.keySet());
@@ -103,26 +131,35 @@ final class Search {
             folder.resolve(name) + " has a name that is not UTF-8. Rename it, as convmv does.");
       }
       if (FileNames.isUnfinished(name)) {
-        refuseUnfinished(folder.resolve(name), entry.getValue());
+        refuseUnfinished(
+            folder.resolve(name), entry.getValue(), entries.containsKey(Staging.SUCCESS));
       } else if (isFolder) {
         search(folder.resolve(name), prefix + name + "/", hides);
       } else if (!hides || mayBeData(name, entry.getValue())) {
         files.add(new Found(prefix + name, folder.resolve(name), hides, entry.getValue()));
       }
     }
-    if (entries.containsKey(SUCCESS)) {
+    if (entries.containsKey(Staging.SUCCESS)) {
+      hasSeenAJob = true;
       finished.add(real);
-    } else if (!hidden && foundBefore == files.size() + folders.size()) {
-      bare.add(real);
+    } else if (foundBefore == files.size() + folders.size()) {
+      if (entries.values().stream().noneMatch(it -> it.kind() == Location.Kind.FILE)
+          && isPhantom(folder)) {
+        folders.remove(real);
+      } else if (!hidden) {
+        bare.add(real);
+      }
     }
     entered.remove(real);
   }
 
-  /** Whether a folder has come since, with records of its own or for the one that it is in. */
-  boolean hasMissedAFolder() throws IOException {
+  /** Whether a folder has come since, or a file that such a job may have been committing. */
+  boolean hasMissed(boolean filesToo) throws IOException {
     for (var seen : namesSeen.entrySet()) {
       for (String name : seen.getKey().names()) {
-        if (!seen.getValue().contains(name) && seen.getKey().resolve(name).isFolder()) {
+        if (!seen.getValue().contains(name)
+            && ((filesToo && !FileNames.isLeftover(name))
+                || seen.getKey().resolve(name).isFolder())) {
           return true;
         }
       }
@@ -145,23 +182,21 @@ final class Search {
   }
 
   /** Some jobs leave their staging folders behind, with nothing but folders in them. */
-  private void refuseUnfinished(Location location, Location.Status status) throws IOException {
+  private void refuseUnfinished(Location location, Location.Status status, boolean besideSuccess)
+      throws IOException {
+    hasSeenAJob = true;
     if (selection.allowIncomplete()) {
       return;
     }
     // Hadoop's is empty between two tasks.
     boolean running =
-        location.name().equals("_temporary")
-            && Objects.requireNonNull(location.parent()).resolve(SUCCESS).status() == null;
+        location.name().equals(Staging.HADOOPS) && !besideSuccess && !isPhantom(location);
     if (running || status.kind() != Location.Kind.FOLDER) {
-      throw PermacodeException.invalid(
-          location
-              + " shows that data is still arriving, or that its writer failed. Try again once it"
-              + " is whole, remove it if it is stale, or pass over it with --allow-incomplete.");
+      throw Staging.arriving(location);
     }
     for (var entry : location.list("").entrySet()) {
       if (!FileNames.isLeftover(entry.getKey())) {
-        refuseUnfinished(location.resolve(entry.getKey()), entry.getValue());
+        refuseUnfinished(location.resolve(entry.getKey()), entry.getValue(), false);
       }
     }
   }

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which files a task is to read.
  *
- * @param paths files and folders
+ * @param given the PATHs, of which some may be patterns
+ * @param paths the files and folders that those stood for when they were last {@link #expanded}
  * @param piped a copy of standard input, if that is read too
  * @param format the ending for files that have no known one, as Hive's have none. If all have one,
  *     it overrules theirs.
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     has left a note
  */
 public record Selection(
+    List<Location> given,
     List<Location> paths,
     @Nullable InputFile piped,
     @Nullable String format,
@@ -33,15 +36,39 @@ public record Selection(
       @Nullable String format,
       Hidden hidden,
       boolean allowIncomplete) {
-    this(paths, piped, format, hidden, allowIncomplete, "");
+    this(paths, paths, piped, format, hidden, allowIncomplete, "");
   }
 
-  Selection withPaths(List<Location> others) {
-    return new Selection(others, piped, format, hidden, allowIncomplete, reader);
+  /** With what its patterns match now. */
+  public Selection expanded() throws IOException {
+    List<Location> matches = new ArrayList<>();
+    for (Location path : given) {
+      matches.addAll(path.matches());
+    }
+    return new Selection(given, matches, piped, format, hidden, allowIncomplete, reader);
+  }
+
+  /** Those that have matched something. */
+  List<Location> patterns() {
+    return except(given, Set.copyOf(paths));
+  }
+
+  /** The PATHs that came as they are, perhaps from a shell's glob. */
+  List<Location> literals() {
+    return except(given, Set.copyOf(patterns()));
+  }
+
+  Selection without(Set<Location> some) {
+    return new Selection(
+        except(given, some), except(paths, some), piped, format, hidden, allowIncomplete, reader);
+  }
+
+  private static List<Location> except(List<Location> all, Set<Location> some) {
+    return all.stream().filter(path -> !some.contains(path)).toList();
   }
 
   public Selection readBy(String request) {
-    return new Selection(paths, piped, format, hidden, allowIncomplete, request);
+    return new Selection(given, paths, piped, format, hidden, allowIncomplete, request);
   }
 
   /** Stands for these PATHs and options, whatever the files hold. */

@@ -3,7 +3,6 @@ package dev.permacode.pipeline.input;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.store.Location;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,8 +66,8 @@ final class Tables {
       refuseIfMarker(folder, name);
     }
     for (Log log : LOGS) {
-      if (entries.contains(log.folder)) {
-        refuseIfLog(folder, log);
+      if (entries.contains(log.folder) && isLog(folder.resolve(log.folder), log)) {
+        throw refusal(folder, log.table, log.folder);
       }
     }
   }
@@ -99,16 +98,8 @@ final class Tables {
     }
     Set<Location> cleared = new HashSet<>();
     for (var names : byFolder.entrySet()) {
-      Set<String> entries;
-      try {
-        entries = names.getKey().list("").keySet();
-      } catch (AccessDeniedException soNoGlob) {
-        continue;
-      }
-      String ending = endingOf(names.getValue().iterator().next());
-      if (entries.stream()
-          .filter(name -> FileNames.isPlain(name) && endingOf(name).equals(ending))
-          .allMatch(names.getValue()::contains)) {
+      Set<String> entries = entriesIfGlobbed(names.getKey(), names.getValue());
+      if (!entries.isEmpty()) {
         try {
           refuse(names.getKey(), entries);
           refuseAbove(names.getKey().real(), cleared);
@@ -118,6 +109,18 @@ final class Tables {
         }
       }
     }
+  }
+
+  /** All of the folder's, if these are all that it has of their kind, and otherwise none. */
+  static Set<String> entriesIfGlobbed(Location folder, Set<String> named) throws IOException {
+    String one = named.iterator().next();
+    Set<String> entries =
+        Denials.ask(folder.resolve(one), () -> folder.list("").keySet(), Set.of());
+    return entries.stream()
+            .filter(name -> FileNames.isPlain(name) && endingOf(name).equals(endingOf(one)))
+            .allMatch(named::contains)
+        ? entries
+        : Set.of();
   }
 
   private static String endingOf(String name) {
@@ -131,39 +134,26 @@ final class Tables {
         above = above.parent()) {
       Set<String> candidates = above.mayHave(RULING_BELOW);
       for (Marker marker : MARKERS) {
-        if (candidates.contains(marker.prefix) && isVisible(above.resolve(marker.prefix))) {
+        Location entry = above.resolve(marker.prefix);
+        if (candidates.contains(marker.prefix)
+            && Denials.ask(realFolder, () -> entry.status() != null, false)) {
           throw refusal(above, marker.table, marker.prefix);
         }
       }
       for (Log log : LOGS) {
-        try {
-          if (candidates.contains(log.folder)) {
-            refuseIfLog(above, log);
-          }
-        } catch (AccessDeniedException notThisUsers) {
-          // A table's readers can read its log, so this folder only shares the name.
+        // A table's readers can read its log, so a folder that is shut only shares the name.
+        Location entry = above.resolve(log.folder);
+        if (candidates.contains(log.folder)
+            && Denials.ask(realFolder, () -> isLog(entry, log), false)) {
+          throw refusal(above, log.table, log.folder);
         }
       }
     }
   }
 
-  /** A bucket's policy may allow a prefix, and nothing above it. */
-  private static boolean isVisible(Location marker) throws IOException {
-    try {
-      return marker.status() != null;
-    } catch (AccessDeniedException notThisUsers) {
-      return false;
-    }
-  }
-
-  private static void refuseIfLog(Location folder, Log log) throws IOException {
-    Location entry = folder.resolve(log.folder);
-    Location.Status status = entry.status();
-    if (status != null
-        && status.kind() == Location.Kind.FOLDER
-        && entry.list("").keySet().stream().anyMatch(log.file.asMatchPredicate())) {
-      throw refusal(folder, log.table, log.folder);
-    }
+  private static boolean isLog(Location entry, Log log) throws IOException {
+    return entry.isFolder()
+        && entry.list("").keySet().stream().anyMatch(log.file.asMatchPredicate());
   }
 
   private static PermacodeException refusal(Location folder, String table, String marker) {

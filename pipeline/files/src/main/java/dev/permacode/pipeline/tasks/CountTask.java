@@ -118,7 +118,7 @@ public final class CountTask {
       unions.add(files.stream().map(InputFile::source).toList());
     }
     var _ = origins.merge(merging.assumeSame());
-    Respellings.checkNoneMissed(selection.paths(), merging.synonyms());
+    Respellings.checkNoneMissed(selection, merging.synonyms());
     return unions;
   }
 }

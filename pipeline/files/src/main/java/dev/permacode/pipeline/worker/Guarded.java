@@ -63,8 +63,13 @@ record Guarded(Location inner, Roots.Guard guard) implements Location {
   }
 
   @Override
+  public boolean admits(String name) {
+    return inner.admits(name);
+  }
+
+  @Override
   public List<Location> matches() throws IOException {
-    return toRead().matches().stream().map(this::guarded).toList();
+    return toList().matches().stream().map(this::guarded).toList();
   }
 
   @Override

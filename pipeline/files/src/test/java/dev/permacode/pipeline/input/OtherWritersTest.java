@@ -8,6 +8,8 @@ import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,5 +48,45 @@ final class OtherWritersTest {
     assertThat(find("a", "b").listing())
         .isEqualTo(find("mount/a", "mount/b").listing())
         .isNotEqualTo(find("b", "a").listing());
+  }
+
+  @Test
+  void aPartitionOfAJobThatIsUnfinishedAboveIsRefused() throws Exception {
+    String job = "-0a1b2c3d-0000-4000-8000-00000000000";
+    String ours = "t/day=1/hour=7/part-0" + job + "1.txt";
+    write(ours, "t/_temporary/0/task/day=1/hour=8/part-0" + job + "2.txt");
+    assertArriving(ours);
+
+    write("t/_SUCCESS");
+    assertThat(find("t/day=1/hour=7").files()).hasSize(1);
+    assertThat(find(ours).files()).hasSize(1);
+    assertThatThrownBy(() -> find("t/day=1")).hasMessageContaining("still arriving");
+
+    for (String staged :
+        List.of(
+            "t/.spark-staging-1/day=1/hour=7/b.txt",
+            "t/_temporary/0/task/day=1/hour=6/part-1" + job + "1.txt")) {
+      write(staged);
+      assertArriving(ours);
+      Files.delete(folder.resolve(staged));
+    }
+    Files.setLastModifiedTime(folder.resolve("t/_SUCCESS"), FileTime.fromMillis(1000));
+    assertArriving(ours);
+  }
+
+  private void assertArriving(String file) {
+    for (String path : List.of(file, Path.of(file).getParent().toString())) {
+      assertThatThrownBy(() -> find(path)).hasMessageContaining("still arriving");
+    }
+  }
+
+  @Test
+  void anEmptyFlagIsPassedOverUnlessItMayHideAFolder() throws Exception {
+    write("in/a.txt");
+    Files.createFile(folder.resolve("in/READY"));
+    assertThat(find("in").files()).hasSize(1);
+    assertThat(find("in/READY", "in/a.txt").files()).hasSize(1);
+    Files.createFile(folder.resolve("in/hour=8"));
+    assertThat(find("in").files()).extracting(InputFile::name).contains("hour=8");
   }
 }

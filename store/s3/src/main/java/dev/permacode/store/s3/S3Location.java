@@ -88,6 +88,11 @@ final class S3Location implements Location {
     return Wildcards.expand(this);
   }
 
+  @Override
+  public boolean admits(String name) {
+    return Wildcards.namesOf(this).test(name);
+  }
+
   /** What the keys in this folder start with. */
   private String inside() {
     return key.isEmpty() ? "" : key + "/";

@@ -27,7 +27,7 @@ public final class S3Store implements Locations.Buckets {
     this(() -> usualSettings.get());
   }
 
-  S3Store(Supplier<S3ClientBuilder> settings) {
+  public S3Store(Supplier<S3ClientBuilder> settings) {
     requests = new Requests(settings);
   }
 

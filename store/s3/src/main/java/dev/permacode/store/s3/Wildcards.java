@@ -10,6 +10,7 @@ import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -36,7 +37,7 @@ final class Wildcards {
     String pattern = path.name();
     Matcher wildcard = WILDCARD.matcher(pattern);
     String start = wildcard.find() ? pattern.substring(0, wildcard.start()) : pattern;
-    PathMatcher glob = globOf(path);
+    Predicate<String> wanted = namesOf(path);
     S3Location parent = Objects.requireNonNull(path.parent());
     List<S3Location> found = new ArrayList<>();
     for (S3Location folder :
@@ -46,12 +47,18 @@ final class Wildcards {
       }
       for (var entry : folder.list(start).entrySet()) {
         String name = entry.getKey();
-        if (name.startsWith(".") == pattern.startsWith(".") && glob.matches(Path.of(name))) {
+        if (wanted.test(name)) {
           found.add(new S3Location(path.bucket, folder.resolve(name).key, entry.getValue()));
         }
       }
     }
     return found;
+  }
+
+  static Predicate<String> namesOf(S3Location pattern) {
+    PathMatcher glob = globOf(pattern);
+    return name ->
+        name.startsWith(".") == pattern.name().startsWith(".") && glob.matches(Path.of(name));
   }
 
   private static PathMatcher globOf(S3Location path) {

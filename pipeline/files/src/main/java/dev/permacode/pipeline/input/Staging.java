@@ -1,0 +1,167 @@
+package dev.permacode.pipeline.input;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.store.Location;
+import dev.permacode.store.ManyFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spark and Hive stage a partitioned job's files in the table's folder, which is above a partition
+ * and beside a glob's files. A job that writes only the next hour must not stop this one.
+ */
+final class Staging {
+  static final String SUCCESS = "_SUCCESS";
+  static final String HADOOPS = "_temporary";
+
+  /** Spark puts one in the names of all of a job's files. */
+  private static final Pattern JOB_ID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){4}\\p{XDigit}{8}");
+
+  /**
+   * What jobs have left in one folder.
+   *
+   * @param success of the last job that finished, if one has
+   */
+  private record Signs(Location.@Nullable Status success, boolean hasHadoops, List<Staged> files) {}
+
+  /** The partition is such as {@code day=1/hour=7/}, or empty. */
+  private record Staged(Location file, String partition) {}
+
+  private final Map<Location, Signs> known = new HashMap<>();
+
+  static PermacodeException arriving(Location sign) {
+    return PermacodeException.invalid(
+        sign
+            + " shows that data is still arriving, or that its writer failed. Try again once it"
+            + " is whole, remove it if it is stale, or pass over it with --allow-incomplete.");
+  }
+
+  /** Whether any folder has shown that such jobs write here. */
+  boolean hasSeenAJob() {
+    return known.values().stream()
+        .anyMatch(it -> it.success != null || it.hasHadoops || !it.files.isEmpty());
+  }
+
+  /** What shows that a job above has more for this real folder than these files, or else null. */
+  @Nullable Location signAbove(Location folder, Collection<Search.Found> files) throws IOException {
+    String partition = "";
+    for (Location below = folder; below.name().contains("="); ) {
+      partition = below.name() + "/" + partition;
+      below = Objects.requireNonNull(below.parent());
+      Location sign = signIn(below, partition, folder, files);
+      if (sign != null) {
+        return sign;
+      }
+    }
+    return null;
+  }
+
+  /** The same, or else what shows that in the folder itself. */
+  @Nullable Location signAround(Location folder, Collection<Search.Found> files)
+      throws IOException {
+    Location sign = signIn(folder, "", folder, files);
+    return sign == null ? signAbove(folder, files) : sign;
+  }
+
+  private @Nullable Location signIn(
+      Location table, String partition, Location input, Collection<Search.Found> files)
+      throws IOException {
+    Signs signs = signsIn(table, input);
+    Set<String> jobs = signs.files.isEmpty() ? Set.of() : jobsOf(files);
+    for (Staged staged : signs.files) {
+      if (staged.partition.startsWith(partition)
+          || JOB_ID
+              .matcher(staged.file.name())
+              .results()
+              .anyMatch(id -> jobs.contains(id.group()))) {
+        return staged.file;
+      }
+    }
+    // Hadoop's is empty between two tasks, so only a _SUCCESS tells that the files' job has ended.
+    return signs.hasHadoops && !areVouchedFor(files, input, table) ? table.resolve(HADOOPS) : null;
+  }
+
+  private static Set<String> jobsOf(Collection<Search.Found> files) {
+    return files.stream()
+        .flatMap(file -> JOB_ID.matcher(file.location().name()).results())
+        .map(MatchResult::group)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean areVouchedFor(Collection<Search.Found> files, Location input, Location table)
+      throws IOException {
+    for (Location folder = input;
+        folder != null && !folder.equals(table.parent());
+        folder = folder.parent()) {
+      Location.Status success = signsIn(folder, input).success;
+      if (success != null
+          && files.stream()
+              .map(Search.Found::status)
+              .noneMatch(file -> file != null && file.changed().isAfter(success.changed()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Signs signsIn(Location folder, Location input) throws IOException {
+    Signs signs = known.get(folder);
+    if (signs == null) {
+      signs = Denials.ask(input, () -> read(folder), new Signs(null, false, List.of()));
+      known.put(folder, signs);
+    }
+    return signs;
+  }
+
+  private static Signs read(Location folder) throws IOException {
+    SortedMap<String, Location.Status> hidden = new TreeMap<>();
+    for (String start : folder.mayHave(Set.of("_", "."))) {
+      hidden.putAll(folder.list(start));
+    }
+    List<Staged> level = new ArrayList<>();
+    hidden.forEach(
+        (name, status) -> {
+          if (status.kind() == Location.Kind.FOLDER && FileNames.isUnfinished(name)) {
+            level.add(new Staged(folder.resolve(name), ""));
+          }
+        });
+    List<Staged> files = new ArrayList<>();
+    while (!level.isEmpty()) {
+      var listings = ManyFiles.ask(level, each -> each.file.list(""));
+      level.clear();
+      listings.forEach((above, entries) -> sortOut(above, entries, level, files));
+    }
+    boolean hasHadoops = hidden.containsKey(HADOOPS) && !Search.isPhantom(folder.resolve(HADOOPS));
+    return new Signs(hidden.get(SUCCESS), hasHadoops, files);
+  }
+
+  private static void sortOut(
+      Staged above,
+      Map<String, Location.Status> entries,
+      List<Staged> folders,
+      List<Staged> files) {
+    entries.forEach(
+        (name, status) -> {
+          Location entry = above.file.resolve(name);
+          if (status.kind() == Location.Kind.FOLDER) {
+            folders.add(
+                new Staged(entry, above.partition + (name.contains("=") ? name + "/" : "")));
+          } else if (!FileNames.isLeftover(name)) {
+            files.add(new Staged(entry, above.partition));
+          }
+        });
+  }
+}

@@ -22,7 +22,7 @@ A quarter of the simulator's writers prepare first. `OddReplicaDrill` takes a se
 ## What "known" means
 
 The leader knew only rows and new strings. By those, a wrong column whose ids each come five times is 80% known. So writers count the hits among the distinct strings of
-each wave, and their tally now follows their last piece. Each commit stores how many loads in a row were mostly known. A load with no values leaves that as it was. A dictionary
+each wave, and their tally now follows their last piece. Each commit stores how many loads were mostly known since the last flood. [At first any other load reset that](bugs/one-small-call-lets-a-flood-in.md). A dictionary
 from an earlier release starts at 0, and is unguarded for three loads.
 
 ## Reading once

@@ -3,6 +3,7 @@ package dev.permacode.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.TestWorkers;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Result;
@@ -107,6 +108,33 @@ final class HistoryTest extends Workbench {
       run("resume", "--after", 2).succeeded();
       load("next", "cat");
       assertThat(lines("coded/next/next.txt")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void aLoadOfOwnFilesNotesAndHeedsWhatTheCommandHasSeen() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
+      create(cluster, new Model(), "--replicas", 1);
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "cp -a node-0 copy");
+      cluster.start().succeeded();
+      loadOnANewWorker("ann").succeeded();
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "rm -r node-0; mv copy node-0");
+      cluster.start().failed(1, "resume --nothing-lost");
+      cli.with("XDG_STATE_HOME", folder.resolve("state"))
+          .run("resume", "--nothing-lost")
+          .succeeded();
+
+      loadOnANewWorker("bob").failed(1, "this client has seen", "committed nothing");
+    }
+  }
+
+  private Result loadOnANewWorker(String value) throws Exception {
+    String file = write("lake/" + value + ".txt", List.of(value));
+    try (TestWorkers workers = new TestWorkers(cli.with("XDG_STATE_HOME", folder.resolve(value)))) {
+      workers.start(1, "--root", "lake");
+      return run("load", file, "--on-workers", "--own-files", "--expect-workers", 1);
     }
   }
 

@@ -37,6 +37,16 @@ final class ImportTest extends Workbench {
   }
 
   @Test
+  void aTableThatIsCutInItsLastCodeIsRefused() throws Exception {
+    String whole =
+        String.join("\n", table(IntStream.range(0, 2_000), user -> 1_000_000 + 3L * user));
+
+    run("import", write("cut.csv", whole.substring(0, whole.length() - 3)), "--allow-gaps")
+        .failed(1, "cut short");
+    run("import", write("whole.csv", whole), "--allow-gaps").succeeded();
+  }
+
+  @Test
   void anOldSystemIsFollowedUntilTheSwitchAndKeepsEveryCode() throws Exception {
     IntStream repeating =
         IntStream.concat(IntStream.range(0, 20_000), new Random(1).ints(5_000, 0, 9));

@@ -336,6 +336,9 @@ final class OnWorkersTest extends Workbench {
         team.run(load, "lake/a.txt").failed(1, "the credential's --root");
         team.run(load, own, "--out", "lake/others").failed(3, "the credential's --root");
         team.run(load, own, "--out", "lake/team=a,b/out").succeeded();
+        team.run(load, own, "--own-files", "--expect-workers", 1).succeeded();
+        assertThat(admin.run("versions", "d", "--json").json().findValuesAsString("credential"))
+            .endsWith("team", "team");
       }
     }
   }

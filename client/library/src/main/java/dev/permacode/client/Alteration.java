@@ -8,8 +8,10 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Form;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -37,7 +39,9 @@ final class Alteration {
             : changed;
     Rule rule = wanted.isSetLike(old.rule()) ? old.rule() : wanted.withId(next);
     boolean audits = rule.kind() != old.rule().kind() && rule.kind() != ValueKind.BYTES;
-    KindAudit audit = new KindAudit(rule);
+    // The audit can't read erased ids, but their loads have recorded how they were spelled.
+    List<Form> recorded = old.spellings().onlyForm(rule.kind()).stream().toList();
+    KindAudit audit = new KindAudit(rule.withForms(recorded, new long[0]));
     Deadline deadline = shardMap.context.newDeadline();
     long leastBehind = Long.MAX_VALUE;
     while (now.values().revision() == old.revision()) {

@@ -6,6 +6,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.WorkQueue;
+import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
@@ -41,6 +42,7 @@ public final class Assigner {
   private final Scheduler scheduler;
   private final Dictionary dictionary;
   private final Reading reading;
+  private final Optional<Identity> caller;
   private final int roomBytes;
   private final Permits room;
   private final Batcher<Call> lookups;
@@ -51,7 +53,9 @@ public final class Assigner {
 
   private final WorkQueue answers;
 
-  Assigner(ClientContext context, Dictionary dictionary, Reading reading) {
+  Assigner(
+      ClientContext context, Dictionary dictionary, Reading reading, Optional<Identity> caller) {
+    this.caller = caller;
     this.scheduler = context.scheduler();
     this.dictionary = dictionary;
     this.reading = reading;
@@ -103,14 +107,14 @@ public final class Assigner {
 
   /** A load looks its rows up anyway, so a few of each call's show first whether it needs one. */
   private void lookUp(List<Call> calls) {
-    Snapshot latest = dictionary.latest().reading(reading);
+    Snapshot plain = dictionary.latest();
+    if (plain.rule().with(reading).kind() != plain.rule().kind()) {
+      caller.ifPresent(plain::requireRightToSurvey);
+    }
+    Snapshot latest = plain.reading(reading);
     Map<Call, Strings> values = new LinkedHashMap<>();
     for (Call call : calls) {
-      BitSet invalid = new BitSet();
-      Strings read = latest.values(call.cells, invalid::set);
-      if (invalid.isEmpty()) {
-        values.put(call, read);
-      }
+      validValuesOf(call, latest).ifPresent(read -> values.put(call, read));
     }
     if (values.values().stream().anyMatch(rows -> rows.count() > SAMPLED_ROWS)) {
       values.keySet().retainAll(allKnown(latest, values, Assigner::sample).keySet());
@@ -119,6 +123,18 @@ public final class Assigner {
     Mark mark = latest.mark();
     known.forEach((call, codes) -> call.answer.complete(new Assigned(codes, 0, mark)));
     sharedLoads.add(calls.stream().filter(call -> !known.containsKey(call)).toList());
+  }
+
+  /** A call with any other row is left to a load, which judges it alone. */
+  private static Optional<Strings> validValuesOf(Call call, Snapshot latest) {
+    try {
+      BitSet invalid = new BitSet();
+      Strings read = latest.values(call.cells, invalid::set);
+      return invalid.isEmpty() ? Optional.of(read) : Optional.empty();
+    } catch (PermacodeException failure) {
+      failure.rethrowUnless(Kind.INVALID);
+      return Optional.empty();
+    }
   }
 
   private static Strings sample(Strings rows) {

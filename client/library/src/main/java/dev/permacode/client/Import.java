@@ -249,7 +249,7 @@ public final class Import implements AutoCloseable {
         new LoadOptions(pairs.plan.loadId(), 0, 1, false)
             .withReading(reading)
             .withMaxNew(pairs.plan.count());
-    try (Load load = new Load(shardMap, lookups, options)) {
+    try (Load load = new Load(shardMap, lookups, options, Optional.empty())) {
       return load.commit(new Sender(pairs)).version();
     }
   }

@@ -18,6 +18,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.core.security.Identity;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Rule;
@@ -60,13 +61,14 @@ public final class Load implements AutoCloseable {
   private @Nullable RowTally sent;
   private @Nullable LoadResult result;
 
-  Load(ShardMap shardMap, Lookups lookups, LoadOptions options) {
+  Load(ShardMap shardMap, Lookups lookups, LoadOptions options, Optional<Identity> caller) {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
     this.phaseStartNanos = scheduler.nanoTime();
     this.options = options;
     this.router = Router.forPart(shardMap, options.part(), options.parts());
-    this.participation = new Participation(shardMap, router, options);
+    this.participation =
+        new Participation(shardMap, router, options, caller.map(Identity::name).orElse(""));
     this.committedBefore = participation.committed().isPresent();
     Run.Start start =
         new Run.Start(
@@ -82,6 +84,7 @@ public final class Load implements AutoCloseable {
               shardMap, lookups, participation.base, participation.values, options.reading());
       this.intake = base.newIntake(!committedBefore);
       if (intake.needsSpellings() && options.part() == 0) {
+        caller.ifPresent(base::requireRightToSurvey);
         base.survey().ifPresent(shardMap.context::ask);
       }
     } catch (RuntimeException | Error failure) {

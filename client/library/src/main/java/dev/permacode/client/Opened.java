@@ -57,6 +57,11 @@ final class Opened {
     return new Opened(shardMap.sharingMemory(ways), pages);
   }
 
+  /** See {@link ShardMap#requiredName}. */
+  Opened requiring(String name) {
+    return new Opened(shardMap.requiring(name), pages);
+  }
+
   /** Fails with {@code NOT_FOUND} if it has lost its name. */
   Opened checked() {
     newest(true);
@@ -99,7 +104,9 @@ final class Opened {
     List<Head> seen = shardMap.seen.heads();
     long heardOf = seen.stream().mapToLong(Head::version).reduce(witnessed, Math::max);
     Reply.Versions newest =
-        ask(new CatalogRequest.Latest(shardMap.spec.id(), evenIfStopped, heardOf, spec().name()));
+        ask(
+            new CatalogRequest.Latest(
+                shardMap.spec.id(), evenIfStopped, heardOf, shardMap.requiredName));
     Head lost = newest.lineage().highestLostOf(seen).orElse(null);
     if (lost != null && !newest.isStopped() && !(evenIfStopped && newest.isHeld())) {
       throw new PermacodeException(
@@ -133,7 +140,8 @@ final class Opened {
   }
 
   private Reply.Versions list(long from, long to) {
-    return ask(new CatalogRequest.ListVersions(shardMap.spec.id(), from, to, spec().name()));
+    return ask(
+        new CatalogRequest.ListVersions(shardMap.spec.id(), from, to, shardMap.requiredName));
   }
 
   Contribution contribute(Ticket ticket, boolean wantCodes) {

@@ -72,7 +72,7 @@ final class Resumption {
             .orElse(0L);
     if (offer.surviving().map(it -> word.after(it.head())).orElse(0L) < highest) {
       throw PermacodeException.invalid(
-          "This client has seen codes of '%s' up to %d. Resume after that code, or a higher one."
+          "This client has seen codes of '%s' up to %d. Resume after that code, or a higher one. If it saw them in another copy, whose codes will never meet this one's, use a client with another state folder (XDG_STATE_HOME)."
               .formatted(name(), highest));
     }
   }

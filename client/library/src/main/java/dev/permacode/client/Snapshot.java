@@ -9,7 +9,9 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.RuleState;
+import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Cells;
@@ -168,6 +170,12 @@ public final class Snapshot {
       shardMap.context.catalog().call(survey, TO_SHARE_A_SURVEY);
     } catch (PermacodeException theNextReaderSurveysAgain) {
       // A read needs neither a leader nor the right to load.
+    }
+  }
+
+  void requireRightToSurvey(Identity caller) {
+    if (surveyed(state) < count()) {
+      caller.limits().requireDecoding();
     }
   }
 
@@ -399,6 +407,20 @@ public final class Snapshot {
             .sorted()
             .distinct()
             .toArray();
+    if (distinct.length == 0) {
+      return Erasure.ofNothing(shardMap, head);
+    }
+    Reply.Versions now =
+        shardMap.context.ask(
+            new CatalogRequest.Latest(shardMap.spec.id(), false, Long.MAX_VALUE, ""));
+    if (!now.lineage().contains(head)) {
+      throw head.notInThisHistory();
+    }
+    return new Snapshot(shardMap, lookups, now.lineage(), now.values(), Reading.EXACT)
+        .eraseAsNewest(distinct);
+  }
+
+  private Erasure eraseAsNewest(long[] distinct) {
     for (long stray : rule().strays()) {
       if (Arrays.binarySearch(distinct, stray) >= 0) {
         throw PermacodeException.invalid(
@@ -406,9 +428,11 @@ public final class Snapshot {
                 .formatted(stray, shardMap.spec.name()));
       }
     }
-    return distinct.length == 0
-        ? Erasure.ofNothing(shardMap, head)
-        : Erasure.commit(shardMap, lookups.toErase(lineage, distinct));
+    if (!rule().kindGiven() && state.surveyed() < count()) {
+      // It is the last chance to learn how they are spelled, which a later alter must know.
+      survey().ifPresent(shardMap.context::ask);
+    }
+    return Erasure.commit(shardMap, lookups.toErase(lineage, distinct));
   }
 
   /** For batches whose strings may be too long to hold at once. */

@@ -103,6 +103,29 @@ final class CallersRightsTest {
   }
 
   @Test
+  void aLoadBearsItsCallersNameAndSurveysOnlyWithItsRight() throws Exception {
+    cli.run("create", "plain", "--replicas", 1, "--as", "bytes").succeeded();
+    credentials.issue("job", Role.LOAD, new Limits(List.of(), true), List.of(), Duration.ofDays(1));
+    try (RawFlight flight = flightAs("job")) {
+      for (String op : List.of("load", "get_or_assign")) {
+        String body = "{\"dictionary\": \"plain\", \"values\": [\"%d\"]".formatted(op.length());
+        assertThat(gateway.curl(op, (body + "}").getBytes(UTF_8), curlAs("job")).out())
+            .endsWith("200");
+        assertThat(
+                gateway
+                    .curl(op, (body + ", \"as\": \"integer\"}").getBytes(UTF_8), curlAs("job"))
+                    .out())
+            .contains("--no-decode");
+        byte[] call = command("{\"op\": \"%s\", \"dictionary\": \"plain\"}".formatted(op));
+        assertThat(flight.call(List.of(call, batch(op), RawFlight.commit())).isOk()).isTrue();
+      }
+    }
+
+    assertThat(cli.run("versions", "plain", "--json").json().findValuesAsString("credential"))
+        .containsExactly("job", "job", "job", "job");
+  }
+
+  @Test
   void aGatewaySaysWhenItsOwnCredentialHasExpired() throws Exception {
     credentials.issue("fading", Role.NODE, List.of(), Duration.ofSeconds(15));
     try (var process =

@@ -84,7 +84,7 @@ final class FrameLoad implements AutoCloseable {
   }
 
   private Version versionOf(Choice choice) {
-    Dictionary dictionary = choice.target.dictionary();
+    Dictionary dictionary = choice.target.stillNamed();
     return versions.computeIfAbsent(
         dictionary.identity(), absent -> new Version(dictionary, choice.options));
   }

@@ -70,11 +70,11 @@ public final class SparkDictionary {
 
   /** The newest version: it includes every load that had committed when this was called. */
   public SparkSnapshot latest() {
-    return new SparkSnapshot(target, target.dictionary().latest(), reading);
+    return new SparkSnapshot(target, target.stillNamed().latest(), reading);
   }
 
   public SparkSnapshot at(long version) {
-    return new SparkSnapshot(target, target.dictionary().at(version), reading);
+    return new SparkSnapshot(target, target.stillNamed().at(version), reading);
   }
 
   /** Loads the column under a random id. */

@@ -32,12 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes for one load on one executor; 0 for a share of its heap
  */
 record Target(
-    String cluster,
-    byte[] credential,
-    Duration timeout,
-    long memoryBytes,
-    String name,
-    String identity)
+    String cluster, byte[] credential, Duration timeout, long memoryBytes, String name, long id)
     implements Serializable {
 
   /** Spark leaves two fifths of the heap to user code. */
@@ -71,9 +66,8 @@ record Target(
           "spark.permacode.memory is only " + memory + " bytes. Give it a unit, as in 4g.");
     }
     try (Permacode client =
-        new Target(cluster, credential, timeout, memory, name, "").connect(false)) {
-      String identity = client.dictionary(name).identity();
-      return new Target(cluster, credential, timeout, memory, name, identity);
+        new Target(cluster, credential, timeout, memory, name, 0).connect(false)) {
+      return new Target(cluster, credential, timeout, memory, name, client.dictionary(name).id());
     }
   }
 
@@ -89,7 +83,7 @@ record Target(
   }
 
   private List<Object> parts() {
-    return List.of(cluster, ByteBuffer.wrap(credential), timeout, memoryBytes, name, identity);
+    return List.of(cluster, ByteBuffer.wrap(credential), timeout, memoryBytes, name, id);
   }
 
   private static String setting(SparkSession spark, String name, String otherwise) {
@@ -147,6 +141,11 @@ record Target(
     return open(false);
   }
 
+  /** For a new load or snapshot, which fails once the dictionary has lost its name. */
+  Dictionary stillNamed() {
+    return dictionary().whileNamed(name);
+  }
+
   /** With the memory and the core of one task. */
   Dictionary dictionaryForTask() {
     return open(true);
@@ -160,30 +159,24 @@ record Target(
   }
 
   private Dictionary open(boolean forTask) {
-    List<Object> key =
-        List.of(
-            cluster,
-            ByteBuffer.wrap(credential),
-            timeout,
-            memoryBytes,
-            identity,
-            forTask,
-            spillFolder());
+    List<Object> key = List.of(parts(), forTask, spillFolder());
     return OPEN.computeIfAbsent(key, absent -> openAnew(forTask));
   }
 
   private Dictionary openAnew(boolean forTask) {
     Permacode client = connect(forTask);
     try {
-      Dictionary dictionary = client.dictionary(name).fixed();
-      if (!dictionary.identity().equals(identity)) {
-        throw PermacodeException.invalid(
-            "From here, %s has another '%s' than the driver opened. Use addresses that mean the same on every machine."
-                .formatted(cluster, name));
-      }
-      return dictionary;
+      return client.fixedAt(client.context().describe(id)).whileNamed("");
     } catch (RuntimeException e) {
       client.close();
+      if (e instanceof PermacodeException failure
+          && failure.kind() == PermacodeException.Kind.NOT_FOUND) {
+        throw new PermacodeException(
+            failure.kind(),
+            "From here, %s lacks the '%s' that the driver opened. Unless it was dropped, use addresses that mean the same on every machine."
+                .formatted(cluster, name),
+            e);
+      }
       throw e;
     }
   }

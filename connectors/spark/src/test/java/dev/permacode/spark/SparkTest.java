@@ -58,7 +58,11 @@ class SparkTest {
             onBothSparks(PlanChecks.class),
             onBothSparks(VerifiedChecks.class, StreamChecks.class),
             onBothSparks(VouchChecks.class, FooterChecks.class),
-            Stream.of(new Driver("4.3.0", "2.13", List.of(SpellingChecks.class, PoolChecks.class))))
+            Stream.of(
+                new Driver(
+                    "4.3.0",
+                    "2.13",
+                    List.of(SpellingChecks.class, PoolChecks.class, NameChecks.class))))
         .flatMap(drivers -> drivers);
   }
 

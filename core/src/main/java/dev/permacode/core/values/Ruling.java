@@ -7,6 +7,7 @@ import dev.permacode.core.values.Spelling.Style;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,6 +29,7 @@ public final class Ruling {
   private final List<Sighting> suspects;
 
   private final long added;
+  private final Predicate<ValueKind> canBeGiven;
 
   /**
    * For the dictionary of this name, which holds values in these spellings.
@@ -35,6 +37,18 @@ public final class Ruling {
    * @param added the strings that the rows would add to it
    */
   public Ruling(String name, Rule rule, Spellings held, RowTally tally, long added) {
+    this(name, rule, held, tally, added, kind -> true);
+  }
+
+  /** The same, for a caller that knows to which kinds an alter would be refused. */
+  public Ruling(
+      String name,
+      Rule rule,
+      Spellings held,
+      RowTally tally,
+      long added,
+      Predicate<ValueKind> canBeGiven) {
+    this.canBeGiven = canBeGiven;
     this.name = name;
     this.rule = rule;
     this.held = held.withoutRare(held.scanned());
@@ -105,9 +119,14 @@ public final class Ruling {
         .flatMap(
             other ->
                 say(
-                    "%s, which --as %s would spell otherwise, and so miss or give a second code."
-                        + " To let every id keep its code in any spelling, %s.",
-                    whoHas(other), other.kind(), run("--as " + other.kind())));
+                    "%s, which --as %s would spell otherwise, and so miss or give a second code. %s",
+                    whoHas(other),
+                    other.kind(),
+                    canBeGiven.test(other.kind())
+                        ? "To let every id keep its code in any spelling, "
+                            + run("--as " + other.kind())
+                            + "."
+                        : "Give the ids in the spelling that is held, without --as."));
   }
 
   private Optional<String> invalidRows() {
@@ -264,6 +283,7 @@ public final class Ruling {
             all.all().contains(Spelling.UNREAD_PADDING)
                     || spelling.kind() == ValueKind.BYTES
                     || rival.get().kind() == ValueKind.BYTES
+                    || !canBeGiven.test(spelling.kind())
                 ? "Correct the input."
                 : "To read every spelling as one id, " + run("--as " + spelling.kind()) + ".",
             run("--as bytes"));

@@ -274,6 +274,30 @@ public record Spelling(
     };
   }
 
+  /** The {@link Form#digits} that it calls for. */
+  int digitsOfForm() {
+    return switch (style) {
+      case DIGITS -> 2 * Uuids.BYTES;
+      case RAW -> Uuids.BYTES;
+      case ZEROS -> size;
+      default -> 0;
+    };
+  }
+
+  /** For a form with no quotes, prefix or padding, of which a spelling does not tell every byte. */
+  boolean isWrittenBy(Form form) {
+    return switch (style) {
+      case BARE, UNSIGNED -> true;
+      case HYPHENS, DIGITS, RAW, ZEROS -> form.digits() == digitsOfForm();
+      case NO_ZEROS -> form.digits() <= size;
+      case LOWER -> !form.capitals();
+      case UPPER -> form.capitals();
+      case WHOLE -> form.after().isEmpty();
+      case FRACTION -> form.after().length() == 1 + size;
+      default -> false;
+    };
+  }
+
   /** Such as "a UUID in upper case". */
   @Override
   public String toString() {

@@ -108,6 +108,22 @@ public record Spellings(@Tag(1) List<Spelling> all) {
         .findFirst();
   }
 
+  /** The one form that every id of this kind has, if these spellings prove that there is one. */
+  public Optional<Form> onlyForm(ValueKind kind) {
+    List<Spelling> own = all.stream().filter(each -> each.kind() == kind).toList();
+    int digits = 0;
+    String after = "";
+    for (Spelling each : own) {
+      digits = Math.max(digits, each.digitsOfForm());
+      after = each.style() == Style.FRACTION ? "." + "0".repeat(each.size()) : after;
+    }
+    Form form =
+        new Form("", after, digits, own.stream().anyMatch(each -> each.style() == Style.UPPER), 0);
+    return own.stream().allMatch(each -> each.isWrittenBy(form))
+        ? Optional.of(form)
+        : Optional.empty();
+  }
+
   /** Whether the other values show that one which looks so is an id like any of them. */
   boolean isChance(Spelling one) {
     if (one.style() == Style.NULL_MARKER) {

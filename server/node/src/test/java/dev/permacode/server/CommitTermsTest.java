@@ -137,6 +137,18 @@ class CommitTermsTest {
         .isEqualTo(6);
   }
 
+  @Test
+  void onlyAFloodThatIsLetInEndsTheGuard() {
+    Dictionary campaigns = loaded(4, 200);
+    campaigns.getOrAssign(ids(200, 201));
+
+    assertThatThrownBy(() -> campaigns.load(ids(201, 10_202)))
+        .hasMessageContaining("Check the column");
+
+    campaigns.load(LoadOptions.defaults().withMaxNew(10_001), ids(201, 10_202));
+    assertThat(campaigns.load(ids(10_202, 110_000)).result().size()).isEqualTo(110_000);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "3, 200, 200, 20000, only two loads were mostly known",

@@ -33,7 +33,7 @@ final class DictionaryPlants {
               new Edit(
                   "client.Dictionary",
                   "first.snapshot(first.pin(version))",
-                  "current.snapshot(current.pin(version))")));
+                  "current.get().snapshot(current.get().pin(version))")));
 
   private DictionaryPlants() {}
 }

@@ -94,6 +94,19 @@ class GetOrAssignTest extends ScriptedCluster {
   }
 
   @Test
+  void aRowThatCannotBeReadFailsOnlyItsOwnCall() {
+    client.call(_ -> ids.load(Strings.of(List.of("'7'"))));
+    client.call(_ -> ids.alter(it -> it.withKind(ValueKind.INTEGER)));
+
+    var answers =
+        together(List.of(List.of("7"), List.of("1".repeat(Strings.MAX_VALUE_BYTES)), List.of("8")));
+
+    assertThat(answers.get(0).resultNow().codes().get(0)).isEqualTo(1);
+    refusal(answers.get(1), Kind.INVALID);
+    assertThat(answers.get(2).resultNow().codes().get(0)).isEqualTo(2);
+  }
+
+  @Test
   void aRefusedLoadIsSplit() {
     client.call(_ -> ids.alter(it -> it.withMaxNew(10)));
     var answers =

@@ -12,6 +12,7 @@ import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,6 +48,11 @@ public record ClientContext(
       }
       throw e;
     }
+  }
+
+  /** By its id, so any voter can tell. */
+  public Topology describe(long dictionary) {
+    return ask(new CatalogRequest.Describe("", 0, dictionary));
   }
 
   ClientContext sharingMemory(int ways) {

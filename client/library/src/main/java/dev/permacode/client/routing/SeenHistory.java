@@ -27,7 +27,7 @@ public final class SeenHistory {
 
   /**
    * Each address has its own sighting, since a copy of a cluster elsewhere may go its own way. So
-   * has the cluster, for {@link #dictionariesOf}.
+   * has the cluster, which may be reached at other addresses next time.
    */
   private final List<String> places;
 
@@ -53,7 +53,10 @@ public final class SeenHistory {
         .toList();
   }
 
-  /** The version with the highest code that the state folder tells of, and this history lacks. */
+  /**
+   * The version with the highest code that the state folder tells of, and this history lacks. It
+   * counts wherever it was seen, since a move changes both the addresses and the cluster's id.
+   */
   public static Optional<Head> highestLost(
       ClientContext context, DictionarySpec spec, Lineage history) {
     // A restored dictionary answers for its original's codes too.
@@ -64,15 +67,13 @@ public final class SeenHistory {
                 identity ->
                     context.state().stream()
                         .map(disk -> new StateFile(context.scheduler(), disk, identity).read()))
-            .flatMap(stored -> headsAt(context, stored))
+            .flatMap(stored -> stored.values().stream().map(Sighting::head))
             .filter(it -> it.version() > 0)
             .toList());
   }
 
-  private static Stream<Head> headsAt(ClientContext context, Map<String, Sighting> stored) {
-    return context.addresses().stream()
-        .flatMap(at -> Stream.ofNullable(stored.get(at.toString())))
-        .map(Sighting::head);
+  private Stream<Head> headsHere(Map<String, Sighting> stored) {
+    return places.stream().flatMap(at -> Stream.ofNullable(stored.get(at))).map(Sighting::head);
   }
 
   /** About how many strings the dictionary had when this client last looked. */
@@ -84,7 +85,7 @@ public final class SeenHistory {
   public List<Head> heads() {
     Map<String, Sighting> stored = file.map(StateFile::read).orElse(Map.of());
     lastRead = stored;
-    return Stream.concat(Stream.of(newest.get()), headsAt(context, stored))
+    return Stream.concat(Stream.of(newest.get()), headsHere(stored))
         .filter(head -> head.version() > 0)
         .distinct()
         .toList();

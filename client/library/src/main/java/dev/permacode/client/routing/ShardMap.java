@@ -26,6 +26,10 @@ public final class ShardMap {
 
   public final ClientContext context;
   public final DictionarySpec spec;
+
+  /** The name that it must still have for a new load or snapshot. Empty if any will do. */
+  public final String requiredName;
+
   public final KeyedHash hash;
   public final SeenHistory seen;
   private final RelayedCatalog relayed;
@@ -36,6 +40,7 @@ public final class ShardMap {
     this.context = context;
     this.topology = topology;
     this.spec = topology.layouts().get(0).spec();
+    this.requiredName = spec.name();
     this.hash = spec.hash();
     this.seen =
         new SeenHistory(
@@ -43,17 +48,22 @@ public final class ShardMap {
     this.relayed = new RelayedCatalog(context.scheduler(), context.transport(), context.catalog());
   }
 
-  private ShardMap(ShardMap other, ClientContext context) {
+  private ShardMap(ShardMap other, ClientContext context, String requiredName) {
     this.context = context;
     this.topology = other.topology;
     this.spec = other.spec;
+    this.requiredName = requiredName;
     this.hash = other.hash;
     this.seen = other.seen;
     this.relayed = other.relayed;
   }
 
   public ShardMap sharingMemory(int ways) {
-    return new ShardMap(this, context.sharingMemory(ways));
+    return new ShardMap(this, context.sharingMemory(ways), requiredName);
+  }
+
+  public ShardMap requiring(String name) {
+    return new ShardMap(this, context, name);
   }
 
   public Topology topology() {

@@ -10,6 +10,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import java.io.IOException;
@@ -36,6 +37,14 @@ class SeenHistoryTest {
 
   /** A new program's memory. */
   private SeenHistory open(String dictionary, String addresses) {
+    return open(dictionary, addresses, "c1");
+  }
+
+  private SeenHistory open(String dictionary, String addresses, String cluster) {
+    return new SeenHistory(contextAt(addresses), new Head(0, 0, 0), dictionary, cluster);
+  }
+
+  private ClientContext contextAt(String addresses) {
     Scheduler scheduler = new SystemScheduler();
     Transport nowhere = (to, request) -> new CompletableFuture<>();
     Disk disk =
@@ -54,17 +63,8 @@ class SeenHistoryTest {
         };
     List<Address> all = Address.parseList(addresses);
     CatalogClient catalog = new CatalogClient(scheduler, nowhere, all);
-    ClientContext context =
-        new ClientContext(
-            scheduler,
-            nowhere,
-            disk,
-            Optional.of(disk),
-            all,
-            catalog,
-            ClientOptions.defaults(),
-            32);
-    return new SeenHistory(context, new Head(0, 0, 0), dictionary, "c1");
+    return new ClientContext(
+        scheduler, nowhere, disk, Optional.of(disk), all, catalog, ClientOptions.defaults(), 32);
   }
 
   private static Head head(long version) {
@@ -84,12 +84,30 @@ class SeenHistoryTest {
   @Test
   void aVersionCountsAtAnyAddressAtWhichItWasSeen() {
     open(USERS, "a:1,b:1").note(through(5));
-    open(USERS, "copy:1").note(through(3));
+    open(USERS, "copy:1", "c2").note(through(3));
     open(USERS, "b:1,c:1").note(through(4));
     assertThat(open(USERS, "b:1").heads()).containsExactly(head(5));
-    assertThat(open(USERS, "c:1").heads()).containsExactly(head(4));
-    assertThat(open(USERS, "copy:1").heads()).containsExactly(head(3));
+    assertThat(open(USERS, "c:1", "c3").heads()).containsExactly(head(4));
+    assertThat(open(USERS, "copy:1", "c2").heads()).containsExactly(head(3));
     assertThat(open(OTHER, "a:1").heads()).isEmpty();
+  }
+
+  @Test
+  void aVersionCountsAtEveryAddressOfItsCluster() {
+    open(USERS, "a:1").note(through(5));
+
+    assertThat(open(USERS, "b:1").heads()).containsExactly(head(5));
+  }
+
+  @Test
+  void aResumeAnswersForVersionsThatWereSeenBeforeAMove() {
+    DictionarySpec users = new DictionarySpec(0xa1, "users", 7, 1, 1, 64, 1);
+    open(users.identity(), "a:1").note(through(5));
+
+    assertThat(
+            SeenHistory.highestLost(
+                contextAt("moved:1"), users, new Lineage(users.emptyHead(), List.of(), List.of())))
+        .contains(head(5));
   }
 
   @Test
@@ -110,7 +128,7 @@ class SeenHistoryTest {
     open(USERS, "a:1,b:1").note(through(2));
 
     assertThat(open(USERS, "a:1").heads()).containsExactly(head(3));
-    assertThat(open(USERS, "b:1").heads()).containsExactly(head(2));
+    assertThat(open(USERS, "b:1", "c2").heads()).containsExactly(head(2));
     assertThat(new LocalDisk(folder).list()).hasSize(1);
   }
 

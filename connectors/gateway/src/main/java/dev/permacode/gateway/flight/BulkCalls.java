@@ -66,7 +66,7 @@ public final class BulkCalls {
         switch (op) {
           case "load" -> {
             role.require(Role.LOAD);
-            yield () -> load(fields.whole(Request.Load::bulk), streams);
+            yield () -> load(fields.whole(Request.Load::bulk), streams, caller);
           }
           case "get_or_assign" -> {
             role.require(Role.LOAD);
@@ -91,8 +91,9 @@ public final class BulkCalls {
         });
   }
 
-  private void load(Request.Load request, Streams streams) {
-    try (Load load = dictionaries.named(request.dictionary()).begin(request.options())) {
+  private void load(Request.Load request, Streams streams, Optional<Identity> caller) {
+    try (Load load =
+        dictionaries.named(request.dictionary()).onBehalfOf(caller).begin(request.options())) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       try {
         rows.read(column(streams, BulkCalls::refuseCodes), load::newStream);

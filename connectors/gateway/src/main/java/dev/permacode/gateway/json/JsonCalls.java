@@ -47,7 +47,7 @@ public final class JsonCalls {
 
   public List<Route> routes(Turns turns) {
     return List.of(
-        route("load", Role.LOAD, (fields, _) -> load(fields)).behind(turns),
+        route("load", Role.LOAD, this::load).behind(turns),
         route("get_or_assign", Role.LOAD, this::getOrAssign).behind(turns),
         route("encode", Role.READ, (fields, _) -> encode(fields)).behind(turns),
         route("decode", Role.READ, (fields, _) -> decode(fields)).behind(turns));
@@ -80,10 +80,14 @@ public final class JsonCalls {
     return fields.requiredArray("values", array -> JsonRows.values(array, fields.binary()));
   }
 
-  private WebResponse load(Fields fields) {
+  private WebResponse load(Fields fields, WebRequest call) {
     Strings values = values(fields);
     Request.Load request = fields.whole(Request.Load::of);
-    Loaded loaded = dictionaries.named(request.dictionary()).load(request.options(), values);
+    Loaded loaded =
+        dictionaries
+            .named(request.dictionary())
+            .onBehalfOf(call.caller())
+            .load(request.options(), values);
     return line(
         dictionaries.report(request, loaded.result()),
         answer -> JsonRows.write(loaded.codes(), answer));

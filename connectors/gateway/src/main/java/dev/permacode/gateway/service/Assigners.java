@@ -34,7 +34,8 @@ public final class Assigners {
   /** Gives the call's turn up if there is room for its rows, or few calls could wait together. */
   public Assigned getOrAssign(
       Optional<Identity> caller, Request.Assign request, Strings values, Gate.Pass turn) {
-    Assigner fresh = dictionaries.named(request.dictionary()).newAssigner(request.reading());
+    Assigner fresh =
+        dictionaries.named(request.dictionary()).onBehalfOf(caller).newAssigner(request.reading());
     turn.tradeForRoom(4 * values.totalBytes() + BYTES_PER_ROW * values.count());
     Key key = new Key(caller, request);
     InUse shared = inUse.merge(key, new InUse(fresh, 1), (old, _) -> old.plus(1));

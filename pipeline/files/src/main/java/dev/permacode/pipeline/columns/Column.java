@@ -100,10 +100,11 @@ public record Column(InputFile file, Input input) {
   }
 
   /** Opens {@code --code-column}, in the same order as the files' values. */
-  public static List<Column> openCodes(List<InputFile> files, String name, Framing framing)
+  public static List<Column> openCodes(
+      List<InputFile> files, String name, Framing framing, boolean exact)
       throws IOException, InterruptedException {
     return openAnother(
-        files, name, "--code-column", new ReadOptions(framing, () -> ValueKind.BYTES, true));
+        files, name, "--code-column", new ReadOptions(framing, () -> ValueKind.BYTES, exact));
   }
 
   /** Opens {@code --column} and each of {@code --also}. All have the files in one order. */

@@ -71,6 +71,6 @@ public record Coding(
 
   /** Opens a column of codes in the same files as the values, and in the same order. */
   List<Column> openCodes(Inputs inputs, String name) throws IOException, InterruptedException {
-    return Column.openCodes(inputs.files(), name, framing);
+    return Column.openCodes(inputs.files(), name, framing, asIs || reading.exact());
   }
 }

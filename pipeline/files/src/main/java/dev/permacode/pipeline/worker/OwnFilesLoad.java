@@ -9,6 +9,7 @@ import dev.permacode.pipeline.output.Request;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.pipeline.tasks.Target;
 import dev.permacode.pipeline.tasks.Task;
 import dev.permacode.pipeline.worker.Team.Member;
 import dev.permacode.store.Location;
@@ -76,7 +77,19 @@ public record OwnFilesLoad(
             results.addAll(finish(team));
             return results.getFirst().columns().getFirst().version();
           });
+      try {
+        meetNewestVersions();
+      } catch (PermacodeException theLoadHasCommitted) {
+        // The workers and their outputs remember it too.
+      }
       return results.stream().reduce(OwnFilesLoad::sum).orElseThrow();
+    }
+  }
+
+  /** The command begins no load, so only this checks and renews what it remembers. */
+  private void meetNewestVersions() throws IOException, InterruptedException {
+    for (Target target : coding.targets()) {
+      var _ = target.dictionary().get().latest();
     }
   }
 
@@ -134,6 +147,7 @@ public record OwnFilesLoad(
             "--expect-workers is %d, and the cluster lists %d. 'permacode status' shows which. Start those that are missing, or drain those that have gone."
                 .formatted(expected, parts.size()));
       }
+      meetNewestVersions();
       awaitPlaces(team);
     } catch (PermacodeException e) {
       // Or the folders' readers would not miss this load.

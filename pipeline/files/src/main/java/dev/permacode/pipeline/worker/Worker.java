@@ -11,7 +11,6 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.security.Caller;
-import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.net.NettyServer;
@@ -142,7 +141,7 @@ public final class Worker implements AutoCloseable {
       caller.role().require(Role.LOAD);
       Call call = Messages.decode(Call.class, message);
       call.request().checkAgainst(caller.role(), caller.limits());
-      return answer(call, caller.limits());
+      return answer(call, caller);
     } catch (PermacodeException e) {
       return new WorkerReply.Failure(e.kind(), e.getMessage());
     } catch (UsageException e) {
@@ -160,13 +159,13 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  private WorkerReply answer(Call call, Limits limits) throws IOException, InterruptedException {
+  private WorkerReply answer(Call call, Caller caller) throws IOException, InterruptedException {
     if (!settings.id.equals(call.worker())) {
       throw PermacodeException.unavailable("Another worker has its address now.");
     }
     return switch (call.request()) {
       case WorkerRequest.Join join ->
-          new WorkerReply.Joined(join(call.job(), join.timeout(), limits));
+          new WorkerReply.Joined(join(call.job(), join.timeout(), caller));
       case WorkerRequest.End _ -> {
         end(call.job());
         yield new WorkerReply.Done();
@@ -188,14 +187,16 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  private synchronized boolean join(long id, Duration timeout, Limits limits) {
+  private synchronized boolean join(long id, Duration timeout, Caller caller) {
     if (finishedJobs.contains(id)) {
       return true;
     }
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
       Permacode client = Permacode.connect(transport, settings.cluster, options);
-      jobs.put(id, new WorkerJob(client, known, pipeline, settings.roots.guardFor(limits)));
+      jobs.put(
+          id,
+          new WorkerJob(client, known, pipeline, settings.roots.guardFor(caller.limits()), caller));
     }
     WorkerJob job = jobs.get(id);
     if (job != null) {

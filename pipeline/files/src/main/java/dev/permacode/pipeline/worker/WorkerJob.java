@@ -8,6 +8,7 @@ import dev.permacode.client.Receipt;
 import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.Caller;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.NewColumn;
@@ -53,6 +54,7 @@ final class WorkerJob implements AutoCloseable {
   private final Pipeline pipeline;
   private final Task.Means means;
   private final Roots.Guard roots;
+  private final Caller caller;
   private final KeptBlocks blocks;
   private final Map<String, Dictionary> dictionaries = new ConcurrentHashMap<>();
 
@@ -66,7 +68,13 @@ final class WorkerJob implements AutoCloseable {
   private final OwnPart ownPart = new OwnPart();
   private boolean isClosed;
 
-  WorkerJob(Permacode client, KnownDictionaries known, Pipeline pipeline, Roots.Guard roots) {
+  WorkerJob(
+      Permacode client,
+      KnownDictionaries known,
+      Pipeline pipeline,
+      Roots.Guard roots,
+      Caller caller) {
+    this.caller = caller;
     this.known = known;
     this.client = client;
     this.pipeline = pipeline;
@@ -100,7 +108,7 @@ final class WorkerJob implements AutoCloseable {
                     .orElse(null));
         case WorkerRequest.Fetch fetch -> blocks.get(fetch);
         case WorkerRequest.ReadOwn read ->
-            ownPart.read(read, it -> known.open(client, it), pipeline, roots);
+            ownPart.read(read, it -> known.open(client, it, caller), pipeline, roots);
         case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), roots);
         case WorkerRequest.FinishOwn _ -> ownPart.finish();
         case WorkerRequest.Cancel cancel -> cancel(cancel.call());
@@ -299,7 +307,8 @@ final class WorkerJob implements AutoCloseable {
                 it ->
                     it.in(
                         dictionaries.computeIfAbsent(
-                            it.dictionary(), _ -> known.open(client, it).sharingMemory(ways))))
+                            it.dictionary(),
+                            _ -> known.open(client, it, caller).sharingMemory(ways))))
             .toList();
     LOG.log(
         Level.INFO, "Reading {0} files for {1}.", batch.files().size(), targets.getFirst().name());

@@ -47,7 +47,10 @@ public record WorkersImport(Workers workers, Coding coding, String codeColumn)
     List<Column> values = work.columns().getFirst();
     List<Column> codes =
         Column.openCodes(
-            values.stream().map(Column::file).toList(), request.codeColumn(), work.framing());
+            values.stream().map(Column::file).toList(),
+            request.codeColumn(),
+            work.framing(),
+            work.exact());
     try (Import pairs =
         work.targets().getFirst().dictionary().get().beginImport(request.reading())) {
       PairSection.readAll(values, codes, pairs);

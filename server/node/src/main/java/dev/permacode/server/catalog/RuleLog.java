@@ -8,6 +8,7 @@ import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredAlteredRule;
 import dev.permacode.records.StoredRule;
 import dev.permacode.records.StoredSpelling;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -113,5 +114,15 @@ final class RuleLog {
     restored = saved.restored();
     mostlyKnownLoads = saved.mostlyKnownLoads();
     survey(0, saved.surveyed(), saved.spellings());
+  }
+
+  boolean hadKindBefore(long version) {
+    return rules.headMap(version).values().stream().anyMatch(Rule::kindGiven);
+  }
+
+  /** Whether it now finds some id only by bytes that this version's rule did not depend on. */
+  boolean hasStraysSince(long version) {
+    long[] strays = now().rule().strays();
+    return strays.length > 0 && !Arrays.equals(strays, at(version).rule().strays());
   }
 }

@@ -7,11 +7,14 @@ import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Ruling;
 import dev.permacode.core.values.Spellings;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredSpelling;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.ErasedIds;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What a load must meet to commit on top of one head. It holds for as long as that is the head and
@@ -19,7 +22,12 @@ import java.util.Optional;
  * log has the outcome alone, so a release that judges otherwise replays it alike.
  */
 record Conditions(
-    DictionarySpec spec, Lineage lineage, RuleState state, long mostlyKnownLoads, RowTally tally) {
+    DictionarySpec spec,
+    Lineage lineage,
+    RuleState state,
+    long mostlyKnownLoads,
+    Predicate<ValueKind> canBeGiven,
+    RowTally tally) {
   // A flood that passes both of these has probably been given the wrong column.
   private static final int SETTLED_AFTER_LOADS = 3;
   private static final int FEW_KNOWN_PERCENT = 1;
@@ -32,13 +40,15 @@ record Conditions(
         catalog.lineage(dictionary),
         catalog.rule(dictionary),
         catalog.mostlyKnownLoads(dictionary),
+        new ErasedIds(catalog, dictionary)::allow,
         tally);
   }
 
   /** Why the load can't add so many strings, if it can't. */
   Optional<String> refusal(long added, CommitTerms terms) {
     boolean needsSpellings = !state.rule().kindGiven() || !tally.readAs().isEmpty();
-    Ruling verdict = new Ruling(spec.name(), state.rule(), state.spellings(), tally, added);
+    Ruling verdict =
+        new Ruling(spec.name(), state.rule(), state.spellings(), tally, added, canBeGiven);
     long known =
         verdict.needsEveryScan()
             ? Math.min(state.surveyed(), state.spellings().scanned())
@@ -90,12 +100,12 @@ record Conditions(
         : Optional.empty();
   }
 
-  /** A load with no values says nothing of what is usual. */
-  private long mostlyKnownLoadsAfter() {
-    if (tally.lookedUp() == 0) {
-      return mostlyKnownLoads;
+  /** Only a flood that was let in shows that floods are usual here. */
+  private long mostlyKnownLoadsAfter(long added) {
+    if (Ruling.isFlood(added, lineage.count(spec))) {
+      return 0;
     }
-    return 2 * tally.known() > tally.lookedUp() ? mostlyKnownLoads + 1 : 0;
+    return mostlyKnownLoads + (2 * tally.known() > tally.lookedUp() ? 1 : 0);
   }
 
   Command.Commit.Values forRecord(long added) {
@@ -108,6 +118,6 @@ record Conditions(
         state.rule().id(),
         tally.spelled(),
         StoredSpelling.of(all.beyond(state.spellings())),
-        mostlyKnownLoadsAfter());
+        mostlyKnownLoadsAfter(added));
   }
 }

@@ -34,7 +34,8 @@ class ConditionsTest {
   private static Optional<String> refusal(String value, long scanned) {
     Spellings held = new Spellings(tally("ann").spellings()).withScanned(scanned);
     Lineage lineage = new Lineage(new Head(2, 2, 7, 0), List.of(), List.of());
-    return new Conditions(SPEC, lineage, new RuleState(Rule.DEFAULT, 0, held, 2), 0, tally(value))
+    return new Conditions(
+            SPEC, lineage, new RuleState(Rule.DEFAULT, 0, held, 2), 0, _ -> true, tally(value))
         .refusal(1, CommitTerms.NONE);
   }
 

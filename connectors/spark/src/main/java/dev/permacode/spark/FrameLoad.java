@@ -11,6 +11,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.Reading;
 import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.DataFrames;
+import dev.permacode.spark.plan.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -62,7 +63,8 @@ final class FrameLoad implements AutoCloseable {
     try {
       gather(first, passes, true);
       for (Source other : sources.subList(1, sources.size())) {
-        Dataset<Row> cached = stashed(new NoCodes(), new NoCodes());
+        NoCodes none = new NoCodes(LoadedPartition.of(passes));
+        Dataset<Row> cached = stashed(new NoCodes(List.of()), none);
         gather(other, Passes.streamed(other.in(cached).columnAlone()), false);
       }
       return frameOf(commit());
@@ -134,7 +136,7 @@ final class FrameLoad implements AutoCloseable {
         stashed(
             byString,
             new KeptCodes(
-                first.name, passes.pass(), passes.tallies(), passes.origins(), byString, lookedUp));
+                first.name, passes.pass(), LoadedPartition.of(passes), byString, lookedUp));
     for (Member other : members.subList(1, members.size())) {
       frame = other.source.in(frame).add(byString(other));
     }
@@ -167,8 +169,11 @@ final class FrameLoad implements AutoCloseable {
     versions.values().forEach(Version::close);
   }
 
-  /** What the cached rows have for codes before the commit. */
-  private record NoCodes() implements Addition {
+  /**
+   * What the cached rows have for codes before the commit. Once the cache is freed, all rows are
+   * read anew, and there are no partitions to hold them against.
+   */
+  private record NoCodes(List<LoadedPartition> loaded) implements Addition {
     @Override
     public DataType type() {
       return DataTypes.LongType;
@@ -176,9 +181,20 @@ final class FrameLoad implements AutoCloseable {
 
     @Override
     public Worker start(int partition) {
-      return window -> {
-        window.advance(1);
-        return (row, into) -> into.setNullAt(0);
+      Optional<LoadedPartition.Check> check =
+          loaded.isEmpty() ? Optional.empty() : Optional.of(loaded.get(partition).new Check());
+      return new Worker() {
+        @Override
+        public Cells advance(Window window) {
+          window.advance(1);
+          check.ifPresent(it -> it.see(window));
+          return (row, into) -> into.setNullAt(0);
+        }
+
+        @Override
+        public void finish(Window window) {
+          check.ifPresent(it -> it.finish(window));
+        }
       };
     }
   }

@@ -314,6 +314,32 @@ class FaultChecks extends Checks {
     assertThatThrownBy(loaded.frame()::head).hasStackTraceContaining(LOST);
   }
 
+  @Test
+  void anotherColumnIsNotLoadedFromCachedRowsThatCameBackChanged() {
+    String happened = marker;
+    TaskCompletionListener losingTheCache =
+        (TaskCompletionListener & Serializable)
+            task -> IntStream.range(0, 10_000).forEach(SparkEnv.get().blockManager()::removeRdd);
+    Ids ids =
+        (partition, row) -> {
+          if (partition == LAST && row == 0 && isFirstTime(happened)) {
+            TaskContext.get().addTaskCompletionListener(losingTheCache);
+          }
+          return user(partition, row);
+        };
+    Dataset<Row> events =
+        source(ids)
+            .selectExpr("id", "'d' || left(reflect('java.lang.Math', 'random'), 4) AS device");
+    String devices = client.create("devices-" + UUID.randomUUID()).name();
+    SparkDictionary both = users().also(SparkDictionary.open(spark, devices), "device");
+
+    assertThatThrownBy(() -> both.load(events, "id"))
+        .hasMessageContaining("Spark lost the rows that were loaded");
+
+    assertThat(plain.versions()).isEmpty();
+    assertThat(client.dictionary(devices).versions()).isEmpty();
+  }
+
   private void loseTheFirstCachedPartition() throws InterruptedException {
     int cache =
         Collections.max(

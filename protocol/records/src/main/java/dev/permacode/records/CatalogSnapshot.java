@@ -29,4 +29,5 @@ public record CatalogSnapshot(
     @Tag(400) List<Hold> holds,
     @Tag(600) List<UnfinishedRestore> restores,
     @Tag(601) List<LastBackup> backups,
-    @Tag(800) List<SealedVersions> sealed) {}
+    @Tag(800) List<SealedVersions> sealed,
+    @Tag(value = 21, since = 5) List<WitnessedVersion> witnessed) {}

@@ -9,11 +9,21 @@ import java.util.List;
  * @param lost what earlier entries said, and the catalog lacks or has forked from. It is carried on
  *     until an operator has given it up.
  * @param apart only from format 4, which passed over these relatives' entries. It is ignored.
+ * @param replaces the ids of the entries that its writer had just listed
+ * @param deleted the ids of some entries that had been deleted before that listing
  */
 public record WitnessEntry(
-    @Tag(1) List<Reached> dictionaries, @Tag(2) List<Reached> lost, @Tag(3) long[] apart) {
+    @Tag(1) List<Reached> dictionaries,
+    @Tag(2) List<Reached> lost,
+    @Tag(3) long[] apart,
+    @Tag(value = 4, since = 5) long[] replaces,
+    @Tag(value = 5, since = 5) long[] deleted) {
   public WitnessEntry(List<Reached> dictionaries, List<Reached> lost) {
-    this(dictionaries, lost, new long[0]);
+    this(dictionaries, lost, new long[0], new long[0], new long[0]);
+  }
+
+  public WitnessEntry after(long[] listed, long[] deletedBefore) {
+    return new WitnessEntry(dictionaries, lost, apart, listed, deletedBefore);
   }
 
   /**

@@ -257,4 +257,21 @@ class WitnessMemoryTest extends OperatedCluster {
     assertThat(load("lost", "cherry")).isEqualTo(3);
     scene.awaitStatus(status -> status.problems().isEmpty());
   }
+
+  @Test
+  void withNoWitnessNodesTellOfALostErasureThatFollowedAResume() {
+    OperatedCluster bare = new OperatedCluster(new Scene(1, 3, 1, 1, 1 << 30, false)) {};
+    bare.call(it -> importPair(it, IDS, "secret", 1));
+    bare.call(it -> it.resume(IDS));
+    bare.scene.world.runFor(A_WHILE);
+    List<Drive.Image> old = bare.scene.copyDisks();
+    bare.erase("secret");
+    bare.restore(old.subList(0, 1));
+
+    assertThat(bare.stateOf(IDS)).isEqualTo(State.STOPPED);
+    assertThat(bare.failure(Kind.INVALID, Permacode::resumeWithNothingLost)).contains("erasure");
+    bare.call(it -> it.resume(IDS, 1));
+    bare.erase("secret");
+    assertThat(bare.load(IDS, "apple")).isEqualTo(2);
+  }
 }

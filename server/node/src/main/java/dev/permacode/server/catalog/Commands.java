@@ -15,6 +15,7 @@ import dev.permacode.records.StoredAlteredRule;
 import dev.permacode.records.StoredWorker;
 import dev.permacode.records.UnfinishedRestore;
 import dev.permacode.records.VersionRecord;
+import dev.permacode.records.WitnessedVersion;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,7 @@ final class Commands {
       case Command.Upgrade upgrade ->
           state.topology = Topologies.upgrade(state.topology, upgrade.level());
       case Command.Witness adopted -> state.witness = adopted.identity();
+      case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
       case Command.Halt halt -> state.closeAll(halt.reason());
       case Command.Close close ->
           close.closures().stream().filter(it -> catalog.has(it.dictionary())).forEach(this::close);
@@ -133,6 +135,7 @@ final class Commands {
     state.logs.remove(id);
     state.closures.remove(id);
     state.holds.remove(id);
+    state.witnessed.remove(id);
     state.backups.remove(id);
     state.restores.remove(id);
     state.attempts.values().removeIf(open -> open.dictionary() == id);
@@ -206,6 +209,12 @@ final class Commands {
           .attempts
           .values()
           .removeIf(open -> open.dictionary() == id && !catalog.mayOpen(id, open.loadId()));
+    }
+  }
+
+  private void noteWitnessed(WitnessedVersion seen) {
+    if (catalog.hasYetToNote(seen)) {
+      state.witnessed.put(seen.dictionary(), seen);
     }
   }
 

@@ -113,7 +113,8 @@ final class Snapshots {
         List.copyOf(state.holds.values()),
         List.copyOf(state.restores.values()),
         List.copyOf(state.backups.values()),
-        state.logs.values().stream().flatMap(log -> log.sealed.saved().stream()).toList());
+        state.logs.values().stream().flatMap(log -> log.sealed.saved().stream()).toList(),
+        List.copyOf(state.witnessed.values()));
   }
 
   void restore(InputStream stream) throws IOException {
@@ -131,6 +132,8 @@ final class Snapshots {
     saved.backups().forEach(backup -> state.backups.put(backup.dictionary(), backup));
     state.restores.clear();
     saved.restores().forEach(restore -> state.restores.put(restore.dictionary(), restore));
+    state.witnessed.clear();
+    saved.witnessed().forEach(it -> state.witnessed.put(it.dictionary(), it));
     state.holds.clear();
     saved.holds().forEach(hold -> state.holds.put(hold.dictionary(), hold));
     state.formerClusters = saved.formerClusters();

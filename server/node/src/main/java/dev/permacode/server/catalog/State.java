@@ -14,6 +14,7 @@ import dev.permacode.records.LastBackup;
 import dev.permacode.records.StoredPosition;
 import dev.permacode.records.StoredWorker;
 import dev.permacode.records.UnfinishedRestore;
+import dev.permacode.records.WitnessedVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ final class State {
   final List<StoredWorker> workers = new ArrayList<>();
   final Map<Long, UnfinishedRestore> restores = new LinkedHashMap<>();
   final Map<Long, LastBackup> backups = new LinkedHashMap<>();
+  final Map<Long, WitnessedVersion> witnessed = new LinkedHashMap<>();
   Spool spool;
   long lastAttempt;
   long[] formerClusters = {};

@@ -59,11 +59,9 @@ final class Names {
       office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), keepsRules));
       pulses.hurry();
     }
-    // This round records the drop.
-    if (witness.checkIfMissing()
-        && catalog.topology().dropped().stream()
-            .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
-      throw witness.whyLoadsWait();
+    if (catalog.topology().dropped().stream()
+        .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
+      witness.requireRecordOfDrops();
     }
   }
 

@@ -83,7 +83,7 @@ final class Sightings {
   private void record(String who, boolean isOld, List<Sighting> unknown) {
     if (isOld && catalog.isAnyOpen()) {
       String evidence =
-          "The catalog has lost committed history: %s has seen a load, an alter or a move of replicas that it lacks."
+          "The catalog has lost committed history: %s has seen a load, an alter, an erasure, an import or a move of replicas that it lacks."
               .formatted(who);
       LOG.log(Level.ERROR, evidence);
       office.propose(new Command.Halt(evidence));
@@ -160,7 +160,7 @@ final class Sightings {
     List<String> signs = new ArrayList<>(lostDictionaries());
     for (int node : milestones.nodesThatSawALoss()) {
       signs.add(
-          "Something is lost: %s has seen an alter, a new dictionary or a move of replicas that the catalog lacks.%s Failing that, resume each dictionary with --after."
+          "Something is lost: %s has seen an alter, an erasure, an import, a new dictionary or a move of replicas that the catalog lacks.%s Failing that, resume each dictionary with --after."
               .formatted(catalog.topology().member(node), catalog.adviceOnGoingBack()));
     }
     if (!signs.isEmpty()) {

@@ -6,7 +6,9 @@ import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.records.Command;
 import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.records.WitnessedVersion;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.LostHistory;
 import dev.permacode.server.witness.Fork;
@@ -15,6 +17,7 @@ import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +60,15 @@ final class WitnessKeeper {
   /** Of the round that runs. Once it has passed, no request waits for that. */
   private volatile Optional<Deadline> roundDue = Optional.empty();
 
+  /** What a round may take beyond the usual, since the last was slow. */
+  private Duration slack = Duration.ZERO;
+
+  /** Until then the last round, a slow one, does for a check that can't wait for its own. */
+  private volatile Optional<Deadline> standsIn = Optional.empty();
+
+  /** How many dictionaries had been dropped when the last round began that succeeded. */
+  private volatile int dropsRecorded;
+
   /** What the witness is known to have. Empty until it has vouched for this leader's catalog. */
   private volatile Optional<Map<Long, Reached>> records = Optional.empty();
 
@@ -88,17 +100,23 @@ final class WitnessKeeper {
 
   private boolean isBehind() {
     return last.state() == WitnessState.UP
-        && !standing.reach(records.orElse(Map.of()), standing.ofAll());
+        && (dropsRecorded < catalog.topology().dropped().size()
+            || !standing.reach(records.orElse(Map.of()), standing.ofAll()));
   }
 
   private void serve(long request) {
     away = away.or(() -> Optional.of(new Deadline(office.scheduler, UNTIL_ALL_KNOW)));
-    roundDue = Optional.of(new Deadline(office.scheduler, PATIENCE));
+    roundDue = Optional.of(new Deadline(office.scheduler, PATIENCE.plus(slack)));
+    long start = office.scheduler.nanoTime();
+    int drops = catalog.topology().dropped().size();
     try {
       boolean vouches =
           round.run(
               held -> {
+                noteInCatalog(held.values());
                 records = Optional.of(held);
+                dropsRecorded = drops;
+                noteTimeOfRound(office.scheduler.since(start));
                 away = Optional.empty();
                 end(new Outcome(request, WitnessState.UP, ""));
               });
@@ -110,6 +128,25 @@ final class WitnessKeeper {
     } finally {
       roundDue = Optional.empty();
     }
+  }
+
+  private void noteInCatalog(Collection<Reached> held) {
+    List<WitnessedVersion> newer =
+        held.stream()
+            .map(it -> new WitnessedVersion(it.dictionary(), it.head().version()))
+            .filter(catalog::hasYetToNote)
+            .toList();
+    if (!newer.isEmpty() && catalog.mayUseFormat(5)) {
+      office.propose(new Command.NoteWitnessed(newer));
+    }
+  }
+
+  /** A check waits for the round that runs, and then for its own. */
+  private void noteTimeOfRound(Duration taken) {
+    Duration two = taken.multipliedBy(2);
+    boolean isSlow = two.compareTo(PATIENCE) > 0 && taken.compareTo(UNTIL_ALL_KNOW) < 0;
+    slack = isSlow ? two : Duration.ZERO;
+    standsIn = Optional.of(new Deadline(office.scheduler, PATIENCE.plus(two))).filter(_ -> isSlow);
   }
 
   private void end(Outcome outcome) {
@@ -149,7 +186,8 @@ final class WitnessKeeper {
   private Outcome check() {
     long request = requests.incrementAndGet();
     hurry();
-    return !hangs() && news.await(() -> last.request() >= request, PATIENCE)
+    boolean isServed = !hangs() && news.await(() -> last.request() >= request, PATIENCE);
+    return isServed || standsIn.filter(it -> !it.passed()).isPresent()
         ? last
         : new Outcome(request, WitnessState.DOWN, silence());
   }
@@ -217,12 +255,12 @@ final class WitnessKeeper {
   }
 
   /**
-   * The same, unless this leader has never reached the witness. It then can't tell which versions
-   * were confirmed, and reads of those come first. Nothing after a fork is fit.
+   * The same, but a leader that has never reached the witness goes by what earlier ones saw there.
+   * Nothing after a fork is fit.
    */
   void requireFitToRead(long dictionary, long version) {
     if (!await(() -> has(dictionary, version) || (isStopped(dictionary) && hasVouched()))
-        && records.isPresent()) {
+        && (records.isPresent() || catalog.isUnconfirmed(dictionary, version))) {
       throw whyLoadsWait();
     }
     Optional<Fork> fork = fork(dictionary).filter(it -> version > it.version());
@@ -249,6 +287,12 @@ final class WitnessKeeper {
   void requireRecordOf(long dictionary) {
     List<Reached> now = List.of(standing.of(dictionary));
     require(() -> standing.reach(records.orElse(Map.of()), now));
+  }
+
+  /** Returns once no drop of a dictionary that was open can be lost unnoticed. */
+  void requireRecordOfDrops() {
+    int drops = catalog.topology().dropped().size();
+    require(() -> dropsRecorded >= drops);
   }
 
   /** The newest version that anyone may have been told of, if that is not this head. */

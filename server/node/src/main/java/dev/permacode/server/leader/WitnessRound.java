@@ -8,6 +8,7 @@ import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Fork;
+import dev.permacode.server.witness.LateWrites;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
@@ -41,6 +42,7 @@ final class WitnessRound {
   private final Standing standing;
   private final Optional<WitnessFiles> place;
 
+  private final LateWrites lateWrites = new LateWrites();
   private final Set<Long> missed = new HashSet<>();
 
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
@@ -76,6 +78,11 @@ final class WitnessRound {
     long origin = witness.isNamed() ? catalog.origin() : 0;
     while (true) {
       Contents before = files.readWithSoundKin(cluster, origin);
+      List<String> late = LateWrites.among(before);
+      if (!late.isEmpty()) {
+        late.forEach(files::delete);
+        continue;
+      }
       List<Reached> seen = before.reachedWithKin();
       List<Reached> lost = judge(before, seen);
 
@@ -97,7 +104,12 @@ final class WitnessRound {
       if (goesOn) {
         entry.dictionaries().forEach(it -> offered.put(it.dictionary(), it.head().version()));
       }
-      String own = files.add(cluster, origin, office.scheduler.randomLong(), entry);
+      String own =
+          files.add(
+              cluster,
+              origin,
+              office.scheduler.randomLong(),
+              catalog.mayUseFormat(5) ? lateWrites.stamp(entry, before) : entry);
       Set<String> expected = before.namesWithKin();
       expected.add(own);
       if (files.read(cluster, origin).namesWithKin().equals(expected)) {
@@ -107,6 +119,7 @@ final class WitnessRound {
 
         tell.accept(standing.furthestHeld(entry.dictionaries()));
         files.deleteEntriesOf(before);
+        lateWrites.noteDeleted(before, own);
         return true;
       }
       // Nobody has been told of it, so it need not stop the other writer.

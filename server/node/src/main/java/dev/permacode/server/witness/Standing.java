@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -115,6 +117,35 @@ public final class Standing {
     forks(seen)
         .forEach((id, fork) -> last.computeIfPresent(id, (_, it) -> Math.min(it, fork.version())));
     return last;
+  }
+
+  /**
+   * By dictionary, the first of the catalog's versions in whose place another history has a resume.
+   */
+  public Map<Long, Long> firstOverruled(List<Reached> seen) {
+    Map<Long, Long> first = new LinkedHashMap<>();
+    for (Reached each : seen) {
+      if (catalog.has(each.dictionary()) && lacks(each)) {
+        resumesLacked(each).min().ifPresent(it -> first.merge(each.dictionary(), it, Math::min));
+      }
+    }
+    return first;
+  }
+
+  /** Their versions, up to the catalog's head. A record has only a digest of each with its era. */
+  private LongStream resumesLacked(Reached seen) {
+    Lineage lineage = catalog.lineage(seen.dictionary());
+    Set<Long> lacked =
+        Arrays.stream(seen.resumptions()).boxed().collect(Collectors.toCollection(TreeSet::new));
+    Arrays.stream(resumptionsOf(lineage)).forEach(lacked::remove);
+    return seen.eras().stream()
+        .filter(
+            era ->
+                !lacked.isEmpty() && lineage.eras().stream().noneMatch(own -> own.id() == era.id()))
+        .flatMapToLong(
+            era ->
+                LongStream.rangeClosed(1, Math.min(era.lastVersion(), lineage.head().version()))
+                    .filter(it -> lacked.contains(Digests.fold(it, era.id()))));
   }
 
   /** The earliest fork of each dictionary that has one. */

@@ -111,6 +111,10 @@ public final class WitnessFiles {
     return HexFormat.fromHexDigitsToLong(name, 0, 16);
   }
 
+  static long idOf(String name) {
+    return HexFormat.fromHexDigitsToLong(name, 17, 33);
+  }
+
   private static String entryEnding(long origin) {
     return "-%016x%s".formatted(origin, ENTRY);
   }

@@ -29,6 +29,9 @@ public final class WitnessWatch {
   /** Ample for the leader to write, and for a slow store to answer. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private static final String IS_BEHIND =
+      " lacks the newest versions. Either the leader can't write to it, or it is a copy: all nodes must see the same one.";
+
   private final Witness witness;
   private final Scheduler scheduler;
   private final Catalog catalog;
@@ -38,6 +41,7 @@ public final class WitnessWatch {
       new AtomicReference<>();
   private volatile Map<Long, Reached> seen = Map.of();
   private volatile Map<Long, Long> lastSeen = Map.of();
+  private volatile Map<Long, Long> overruled = Map.of();
   private volatile String trouble = "";
   private volatile Optional<Deadline> reading = Optional.empty();
 
@@ -60,12 +64,14 @@ public final class WitnessWatch {
     WitnessFiles files = witness.files().orElse(null);
     while (files != null && !isClosed.getAsBoolean()) {
       try {
-        if (consensus.rejoined() && isDue()) {
+        if ((consensus.rejoined() || consensus.holdsCommitted()) && isDue()) {
           reading = Optional.of(new Deadline(scheduler, PATIENCE));
           trouble = look(files);
         }
       } catch (PermacodeException e) {
         trouble = e.getMessage();
+      } catch (RuntimeException e) {
+        trouble = "Its witness " + witness + " can't be read: " + e;
       } finally {
         reading = Optional.empty();
       }
@@ -76,6 +82,7 @@ public final class WitnessWatch {
   private boolean isDue() {
     return expected.passed()
         || !trouble.isEmpty()
+        || consensus.leader().isEmpty()
         || identity != catalog.witness()
         || !standing.reach(seen, standing.ofAll());
   }
@@ -83,6 +90,7 @@ public final class WitnessWatch {
   private String look(WitnessFiles files) {
     identity = catalog.witness();
     WitnessFiles.Contents contents = files.read(consensus.identity(), 0);
+    overruled = standing.firstOverruled(contents.reached());
     if (identity != 0 && !contents.vouchesAs(identity)) {
       return notTheClusters();
     }
@@ -92,10 +100,7 @@ public final class WitnessWatch {
       awaited = standing.ofAll();
       expected = new Deadline(scheduler, PATIENCE);
     }
-    return expected.passed()
-        ? "Its witness %s lacks the newest versions. All nodes must see the same one, and no copy."
-            .formatted(witness)
-        : "";
+    return expected.passed() ? "Its witness " + witness + IS_BEHIND : "";
   }
 
   /** With no leader: refuses a resume for the codes in the witness, as a leader would. */
@@ -153,6 +158,17 @@ public final class WitnessWatch {
 
   /** Whether this voter has seen that the version can't be lost unnoticed. */
   public boolean hasSeen(long dictionary, long version) {
-    return witness.isNone() || version <= lastSeen.getOrDefault(dictionary, -1L);
+    return witness.isNone()
+        || (version <= lastSeen.getOrDefault(dictionary, -1L) && !isOverruled(dictionary, version));
+  }
+
+  /** Whether the version was given up by a resume that this voter has missed. */
+  public boolean isOverruled(long dictionary, long version) {
+    return version >= overruled.getOrDefault(dictionary, Long.MAX_VALUE);
+  }
+
+  /** Whether a voter's trouble is only that of a leader which can't write. */
+  public static boolean isOnlyBehind(String trouble) {
+    return trouble.startsWith("Its witness ") && trouble.endsWith(IS_BEHIND);
   }
 }

@@ -24,10 +24,8 @@ public final class ToldOnlyOnceWitnessed extends Check {
         && reply instanceof Reply.Versions latest) {
       note(asked.dictionary(), latest.lineage().head().version());
     } else if (request instanceof CatalogRequest.ListVersions asked
-        && reply instanceof Reply.Versions listed
-        && isWatched(asked.dictionary())) {
-      // A leader that has never reached the witness may show a version that it lacks.
-      newestTold = Math.max(newestTold, listed.lineage().head().version());
+        && reply instanceof Reply.Versions listed) {
+      note(asked.dictionary(), listed.lineage().head().version());
     }
   }
 

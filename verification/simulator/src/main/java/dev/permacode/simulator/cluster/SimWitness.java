@@ -7,6 +7,7 @@ import dev.permacode.records.WitnessEntry;
 import dev.permacode.server.witness.WitnessStore;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -36,6 +37,7 @@ public final class SimWitness {
   private final Set<String> cutOff = new TreeSet<>();
   private boolean cutsOffWriters;
   private int writes;
+  private Duration delay = Duration.ZERO;
 
   public SimWitness(World world) {
     this.world = world;
@@ -58,6 +60,11 @@ public final class SimWitness {
   /** From now on a write lands, but fails, and so does every later call from that machine. */
   public void cutOffWriters() {
     cutsOffWriters = true;
+  }
+
+  /** Adds this to each way of every call. */
+  public void slowDown(Duration eachWay) {
+    delay = eachWay;
   }
 
   public void unmountOn(Host host) {
@@ -94,7 +101,7 @@ public final class SimWitness {
 
       // One way, there or back.
       private void travel() {
-        process.sleep(world.chance().micros(50, 10_000));
+        process.sleep(world.chance().micros(50, 10_000).plus(delay));
         while (health == Health.HANGING) {
           process.await(changed, Scheduler.FOREVER);
         }

@@ -83,7 +83,7 @@ attempts reuse the number before every node is heard. The writers' memory and th
 - A new leader asks every node before it commits or says what is latest, and after a full restart waits up to 5 s for them. With no witness, a node that knows better may be heard only after a load, which is then lost.
 - Under an old catalog a node keeps a shard that is placed elsewhere until a holder has fetched it. If none can, `status` names the files to copy.
 - A first machine that is restored from when it was the only voter gives way to the later voters, if they run and it has had no `resume` that they lack. Otherwise move its `catalog/` away, and start it with all of the seeds.
-- On one witness, old and new addresses are held to each other's versions, unless both have run at once.
+- On one witness, old and new addresses are held to each other's versions.
 - While no dictionary can be resumed, `create` makes one that is stopped too, until `resume NAME --after 0`.
 - Where folders hold an unconfirmed load and older folders have run since, versions from that load on can't be read. Put back the other history's folders, or ones from before the two parted.
 - A node that has seen a `resume` which the catalog has lost may stop loads again. Putting newer folders back loses an `alter` of a stopped dictionary.

@@ -26,14 +26,13 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
 - **Write, then read.** Of two histories that both run, at least one sees the other's entry before it confirms. That needs only a listing that shows finished writes, so neither locks nor a
   conditional put. The first listing is not needed for that. It keeps a leader from writing into an unmounted folder, and an old history from writing at all.
 - **Written after the commit.** An entry ahead of the log would stop loads after a power cut. The price is that a version can be committed and not witnessed. "Latest" then gives the
-  one before, and a follower passes a read of a version that it has not seen in the witness on to the leader. With no leader it [waits](bugs/leaderless-voter-shows-an-unwitnessed-version.md). By a lone survivor, or a leader that has never reached the witness, such a read is
-  served: nobody can tell which versions were confirmed, and the other choice is no reads at all after a power cut that the witness has not come back from.
+  one before, and a follower passes a read of a version that it has not seen in the witness on to the leader. With no leader it [waits](bugs/leaderless-voter-shows-an-unwitnessed-version.md). A lone survivor, or a leader that has never reached the witness, goes by [the catalog's note](bugs/unconfirmed-version-is-shown-and-given-again.md) of what the witness had.
 - **The catalog adopts a witness** by a random identity, which is also a file's name there. Zero means that it has none, which covers a new cluster, format 3 and `none` alike. A folder without
   that file is *missing*: loads wait, since a mount may only be late. Nodes that each have a folder of their own can't take turns unnoticed, and each voter reads the witness so that `status` says so before it has to lead.
 - **Lost heads are carried** from entry to entry until they are given up. Otherwise the `resume` of one dictionary would erase what another has lost. A lost dictionary is kept by its name.
 - **A leader that alone can't read it hands over** after 25 s. It doesn't if any other voter is in trouble too, since a new leader that has never reached the witness can't even say what is latest.
-- **A move stays one history.** Entries name the catalog's origin, and a leader also judges those of its kin at other addresses. A staging copy on the same witness would then stop its original, so two that are seen to run at once are noted as apart.
-- **A stopped catalog writes nothing,** so the newest folders can be put back.
+- **A move stays one history.** Entries name the catalog's origin, and a leader also judges those of its kin at other addresses. So a copy that is resumed on the same witness stops its original.
+- **A stopped catalog writes nothing,** so the newest folders can be put back. The one exception is the drop of a dictionary that was open.
 - **The witness never clears the doubt about a copied log.** It could, and a copy to new disks would need no command. But a backup that took the witness along would then pass, which today's rule catches.
 - **The default on loopback** is never adopted, so it only adds doubt. Refusing `init` wherever it has an entry would break every script that makes a test cluster on fixed ports. All of the nodes are on one
   machine, so it links to their folders, and knows a cluster only while one exists.
@@ -42,15 +41,30 @@ A `resume` is still a choice between histories. One that holds a version which i
 
 Entries also carry [eras](bugs/resume-keeps-an-unwitnessed-version.md), and [dropped dictionaries](dictionaries.md).
 
+## It forgets nothing and infers nothing
+
+Testers found a dozen ways in which the witness knew enough and still let a code be given again. Each came from a guess or from tidying up.
+
+| It used to | Now | Options not taken |
+|---|---|---|
+| Set a relative apart for good once both had written | Every relative's entry counts, in both listings | Tying "apart" to a label mends the rehearsal, but not the stalled original: nothing tells a copy from a restore. |
+| Forget a dictionary once its namesake was resumed | It is kept as dropped | |
+| Go by a name only if the dictionary was lost whole | A name that the catalog doesn't know a dictionary to have had sets the least `--after` of whichever has it. It forks only versions that the witness never had. | Refusing `resume` until the rename is repeated needs another option to give it up. |
+| Keep the rule with the highest number | It keeps each that no later alter or resume has replaced | Leaving out copies that were never resumed would drop a rule that their readers have used. |
+| Pass over a damaged entry or an absent folder | Both are unknown, and refuse what rests on them | Stopping loads for any stranger's damage lets one cluster stop all that share the store. |
+
+A hold is not a stop: one `resume` ends a hold or accepts a loss, never both. A repeated `resume --after` finds no stop, so a code that the last resume covers leaves the hold.
+A flag in the hold would be exact, but would not work before `permacode upgrade`.
+
 ## Cost
 
-A commit waits for two listings and one new file, which in a folder is two syncs. They run beside the nodes' own writing down of the version, and the delete comes afterwards. Commits that wait together
+A commit waits for two listings and one new file, which in a folder is two syncs, and then for one more entry in the catalog's log. They run beside the nodes' own writing down of the version, and the delete comes afterwards. Commits that wait together
 share a round: in the simulator, twelve loads at once take at most six. An idle leader writes every 30 s and for each `status`, and each voter lists every 10 s, or every second while loads commit.
 These are counts. [The hour](cost-of-the-fixes.md#the-witness-revisions-and-format-4) is no slower; small loads were not timed.
 
 ## Checks
 
-`witness.pml` has two leaders, restores, a listing that is no picture of one moment, and three versions. It finds no violation in 30 million states, and one without each of eight rules. Half of the
+`witness.pml` has two leaders, restores, a listing that is no picture of one moment, and three versions. It finds no violation in 30 million states, and one without each of twelve rules. Smaller searches add a copy at other addresses (1.7 million states) and a hold (2.5 million). It has no names or rules, and no pruning of late writes. Half of the
 simulator's seeds have a witness that fails, hangs and is unmounted, and some end by restoring every disk. `WitnessPlants` has the bugs that they must catch.
 
 ## Wrong guesses
@@ -60,4 +74,5 @@ simulator's seeds have a witness that fails, hangs and is unmounted, and some en
 - That fix still missed a restart between the new entry and the delete of the old, whose head differed from the carried one. Lost dictionaries are now matched by their identity alone.
 - Other clusters' entries were first read only by a cluster with none of its own, and only for dictionaries that it knew. An independent tester gave a code twice in both gaps: by a restore elsewhere from before a `create`, and by a backup from before a move, at its old addresses.
 - A writer hears of the head when its load opens. With the witness down, "latest" was then older than what that client had seen, which it takes for lost history. It now names what it has seen, and waits. This was found by reading.
+- The first fix for a namesake passed in the simulator and failed on real nodes. One leader's era spans dictionaries, so two that each had one version looked like a fork within an era.
 - A request that asked for a round, and then waited for one, cost two writes for each commit. Requests now only wake the task, which writes if the catalog is ahead.

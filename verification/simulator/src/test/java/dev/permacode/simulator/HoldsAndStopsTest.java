@@ -14,6 +14,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import java.io.File;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -136,5 +137,34 @@ class HoldsAndStopsTest extends OperatedCluster {
     admin.execute(() -> refusal.complete(catchThrowable(() -> catalog.call(word, A_WHILE))));
 
     assertThat(scene.finish(refusal).join()).hasMessageContaining("admin of the whole cluster");
+  }
+
+  private void failToRestoreAndLoseTheWitness() {
+    load(IDS, "apple");
+    backUp(IDS);
+    call(it -> it.drop(IDS));
+    assertThat(backup.toFile().listFiles((_, name) -> name.endsWith(".strings")))
+        .allMatch(File::delete);
+    assertThat(catchThrowable(() -> restoreBackupAs(IDS))).isNotNull();
+    assertThat(stateOf(IDS)).isEqualTo(State.RESTORING);
+    scene.world.runFor(A_WHILE);
+    cluster.witness.files().clear();
+  }
+
+  @Test
+  void anUnfinishedRestoreBarsNoNewWitness() {
+    create("live");
+    failToRestoreAndLoseTheWitness();
+    assertThat(call(Permacode::resumeWithNothingLost)).containsOnlyKeys("live");
+    assertThat(load("live", "x")).isEqualTo(1);
+  }
+
+  @Test
+  void andCanBeDroppedWithoutOne() {
+    failToRestoreAndLoseTheWitness();
+    call(it -> it.drop(IDS));
+    create("live");
+    call(Permacode::resumeWithNothingLost);
+    assertThat(load("live", "x")).isEqualTo(1);
   }
 }

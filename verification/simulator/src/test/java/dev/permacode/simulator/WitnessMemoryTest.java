@@ -110,6 +110,12 @@ class WitnessMemoryTest extends OperatedCluster {
         .isCompletedExceptionally();
     assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
     assertThat(copy.<Long>call(it -> load(it, IDS, "date"))).isEqualTo(4);
+
+    List.copyOf(cluster.hosts()).subList(4, 8).forEach(Host::retire);
+    String refusal = failure(Kind.INVALID, it -> it.resume(IDS, 4));
+    assertThat(cluster.witness.files().keySet().removeIf(refusal::contains)).isTrue();
+    call(it -> it.resume(IDS, 4));
+    assertThat(load(IDS, "elder")).isEqualTo(5);
   }
 
   @Test

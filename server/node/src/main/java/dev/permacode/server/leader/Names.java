@@ -51,7 +51,12 @@ final class Names {
 
   void drop(CatalogRequest.Drop request) {
     long id = request.dictionary();
-    awaitCurrentCatalog();
+    office.barrier();
+    // Nobody has used an unfinished restore, and it can't take the word on a missing witness.
+    boolean isUnused = catalog.isRestoring(id);
+    if (!isUnused || !witness.checkIfMissing()) {
+      awaitCurrentCatalog();
+    }
     if (catalog.has(id) || !catalog.hasEverHad(id)) {
       catalog.requireNamed(id, request.name());
       // A cluster that can't yet keep a lost rule refuses the command.
@@ -59,8 +64,9 @@ final class Names {
       office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), keepsRules));
       pulses.hurry();
     }
-    if (catalog.topology().dropped().stream()
-        .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
+    if (!isUnused
+        && catalog.topology().dropped().stream()
+            .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
       witness.requireRecordOfDrops();
     }
   }

@@ -334,16 +334,14 @@ final class WitnessKeeper {
     WitnessFiles files = witness.files().orElse(null);
     if (files != null && catalog.restoredRule(spec.id()).isPresent()) {
       long own = office.consensus.identity();
-      for (WitnessFiles.Contents each : files.ofEveryCluster()) {
+      for (WitnessFiles.Contents each : files.ofStrangers(own, witness.originOf(catalog))) {
         files
             .damageBeyond(own, each)
             .ifPresent(
                 damage -> {
                   throw PermacodeException.invalid(damage);
                 });
-        if (each.cluster() != own && !(witness.isNamed() && catalog.wasOnce(each.cluster()))) {
-          all = all.and(Incarnations.besides(spec, each.reached(), List.of()));
-        }
+        all = all.and(Incarnations.besides(spec, each.reached(), List.of()));
       }
     }
     return all;

@@ -75,7 +75,7 @@ final class WitnessRound {
     WitnessFiles files = place.get();
     long cluster = office.consensus.identity();
     long identity = catalog.witness();
-    long origin = witness.isNamed() ? catalog.origin() : 0;
+    long origin = witness.originOf(catalog);
     while (true) {
       Contents before = files.readWithSoundKin(cluster, origin);
       List<String> late = LateWrites.among(before);
@@ -172,7 +172,7 @@ final class WitnessRound {
       // It may only be from a later leader.
       office.barrier();
     }
-    forks = standing.forks(seen);
+    forks = standing.forks(contents);
     List<Reached> lost = lastOfEach(seen.stream().filter(standing::lacks));
     Set<Long> carried = contents.goneWhole();
     // The other dictionaries have been resumed since a whole one was first missed.

@@ -148,8 +148,23 @@ public final class Standing {
                     .filter(it -> lacked.contains(Digests.fold(it, era.id()))));
   }
 
+  /** Of all that the witness has, with the entry of any relative that has gone the other way. */
+  public Map<Long, Fork> forks(WitnessFiles.Contents contents) {
+    Map<Long, Fork> forks = forks(contents.reachedWithKin());
+    if (!forks.isEmpty()) {
+      contents
+          .kin()
+          .forEach(
+              (name, entry) ->
+                  forks(entry.dictionaries())
+                      .keySet()
+                      .forEach(id -> forks.computeIfPresent(id, (_, fork) -> fork.toldBy(name))));
+    }
+    return forks;
+  }
+
   /** The earliest fork of each dictionary that has one. */
-  public Map<Long, Fork> forks(List<Reached> seen) {
+  Map<Long, Fork> forks(List<Reached> seen) {
     Map<Long, Fork> forks = new LinkedHashMap<>();
     for (Reached each : seen) {
       for (long heir : heirsOf(each)) {
@@ -189,7 +204,7 @@ public final class Standing {
     long shared = held.lastSharedWith(known);
     long code = own.firstInUseAbove(catalog.head(heir, shared).size());
     return code <= Math.min(own.head().size(), theirs.size())
-        ? Optional.of(new Fork(seen.name(), shared, code))
+        ? Optional.of(new Fork(seen.name(), shared, code, ""))
         : Optional.empty();
   }
 

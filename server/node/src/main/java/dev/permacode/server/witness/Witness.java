@@ -1,5 +1,6 @@
 package dev.permacode.server.witness;
 
+import dev.permacode.server.catalog.Catalog;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ public final class Witness {
 
   public boolean isNamed() {
     return isNamed;
+  }
+
+  /** What its copies and moves share here. By default it is 0, and each is a cluster of its own. */
+  public long originOf(Catalog catalog) {
+    return isNamed ? catalog.origin() : 0;
   }
 
   public boolean isNone() {

@@ -162,9 +162,11 @@ public final class WitnessFiles {
     return contents;
   }
 
-  public List<Contents> ofEveryCluster() {
+  /** Of every cluster but this one and its kin. */
+  public List<Contents> ofStrangers(long own, long origin) {
     return store.names().stream()
-        .filter(WitnessFiles::isOne)
+        .filter(name -> isOne(name) && name.endsWith(ENTRY) && clusterOf(name) != own)
+        .filter(name -> origin == 0 || !name.endsWith(entryEnding(origin)))
         .map(WitnessFiles::clusterOf)
         .distinct()
         .map(cluster -> read(cluster, 0))

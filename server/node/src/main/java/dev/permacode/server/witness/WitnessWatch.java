@@ -124,9 +124,7 @@ public final class WitnessWatch {
             try {
               long cluster = consensus.identity();
               fresh.complete(
-                  files
-                      .readWithSoundKin(cluster, witness.isNamed() ? catalog.origin() : 0)
-                      .reachedWithKin());
+                  files.readWithSoundKin(cluster, witness.originOf(catalog)).reachedWithKin());
             } catch (RuntimeException e) {
               fresh.completeExceptionally(e);
             }

@@ -46,7 +46,7 @@ class WitnessMemoryTest extends OperatedCluster {
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains(lostClusters.getFirst());
     create("other");
     assertThat(load("other", "x")).isEqualTo(1);
-    lostClusters.forEach(cluster.witness.files()::remove);
+    cluster.witness.files().keySet().removeAll(lostClusters);
     call(it -> it.resume(IDS, 2));
     assertThat(load(IDS, "cherry")).isEqualTo(3);
   }

@@ -63,6 +63,18 @@ final class FlushingTest extends Workbench {
   }
 
   @Test
+  void theFirstNoteIsOnDiskBeforeTheInputIsListed() throws Exception {
+    assertThat(callsOfALoad())
+        .filteredOn(call -> call.startsWith("fsync"))
+        .startsWith(
+            "fsync new/out/_permacode/open",
+            "fsync new/out/_permacode",
+            "fsync new/out",
+            "fsync new",
+            "fsync ");
+  }
+
+  @Test
   void manySmallFilesAreFlushedTogetherBeforeTheirEntry() throws Exception {
     assumeTrue(Files.getFileStore(folder).type().equals("ext4"), "It needs ext4.");
     for (int file = 0; file < 500; file++) {

@@ -68,8 +68,8 @@ final class OutputTest extends Workbench {
     write("t.jsonl", "{\"id\":1}\n{\"id\":2,\"ID_CODE\":1}\n");
     write("parts/ID_code=7/t.csv", "id,n\na,1\n");
     run("load", "t.csv", "--column", "id", "--out", "out").failed(1, "Id_Code");
-    run("load", "t.jsonl", "--column", "id", "--out", "out").failed(1, "line 2", "ID_CODE");
-    run("load", "parts", "--column", "id", "--out", "out", "--codes-only").failed(1, "ID_code=7");
+    run("load", "t.jsonl", "--column", "id", "--out", "lines").failed(1, "line 2", "ID_CODE");
+    run("load", "parts", "--column", "id", "--out", "all", "--codes-only").failed(1, "ID_code=7");
     run("export", "--out", "code=1/out").failed(1, "code=1");
     assertThat(committedLoads()).isEmpty();
   }
@@ -182,11 +182,13 @@ final class OutputTest extends Workbench {
     run("load", "other", "--out", "out").failed(1, "--id first");
     run("encode", "in", "--id", "first", "--out", "out").failed(1, "another command");
     run("load", "other", "--append", "--id", "other", "--out", "out").failed(1, "load first");
+    run("decode", "out", "--out", "values").failed(1, "load other failed");
+    cli.run("forget", "out", "--id", "other").succeeded();
     write("out/a.txt", "damaged");
     run("load", "in", "--id", "first", "--out", "out").succeeded();
     run("load", write("b.txt", "c\n"), "--append", "--id", "second", "--out", "out").succeeded();
     assertThat(lines("out/a.txt")).isEqualTo(codes);
-    assertThat(manifestsIn("out")).hasSize(2);
+    assertThat(manifestsIn("out")).hasSize(3);
     assertThat(committedLoads()).containsExactly("first", "second");
     run("decode", "out", "--out", "values").succeeded();
     run("decode", "out", "--out", "values").succeeded();

@@ -140,16 +140,17 @@ final class PartsTest extends Workbench {
   void noPartReplacesAnothersFile() throws Exception {
     write("zero/a.txt", "a\n");
     write("one/a.txt", "b\n");
-    List<Cli.Result> results;
-    try (Running zero = part("0/2", "zero");
-        Running one = part("1/2", "one")) {
-      results = List.of(zero.await(), one.await());
+    try (Running zero = part("0/2", "zero")) {
+      awaitBegun("hour");
+      part("1/2", "one").await().failed(1, "a.txt belongs to", "another name");
+      assertThat(zero.await().status()).isNotZero();
     }
-    assertThat(results).map(Cli.Result::status).containsExactlyInAnyOrder(0, 3);
-    int loser = results.getFirst().status() == 0 ? 1 : 0;
-    results.get(loser).failed(3, "a.txt belongs to part", "another name");
+    assertThat(committedLoads()).isEmpty();
     run("decode", "out", "--out", "values").failed(1, "incomplete");
-    part(loser + "/2", write("b.txt", loser == 0 ? "a\n" : "b\n")).await().succeeded();
+    try (Running zero = part("0/2", "zero")) {
+      part("1/2", write("b.txt", "b\n")).await().succeeded();
+      zero.await().succeeded();
+    }
     run("decode", "out", "--out", "values").succeeded();
   }
 

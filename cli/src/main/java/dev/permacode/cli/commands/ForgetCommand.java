@@ -50,11 +50,15 @@ final class ForgetCommand implements Callable<Integer> {
       if (Forgetting.isOfRun(location)) {
         claims += forgetting.run(location) ? 1 : 0;
       } else {
-        parts += forgetting.parts(location, id);
+        int lostParts = forgetting.parts(location, id);
+        parts += lostParts;
         files +=
             id != null && location.isFolder()
                 ? forgetting.id(location, id)
                 : forgetting.deleted(location);
+        if (lostParts == 0) {
+          Forgetting.checkRecorded(location);
+        }
       }
     }
     printer.print(

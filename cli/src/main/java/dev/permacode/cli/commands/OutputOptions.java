@@ -15,6 +15,8 @@ import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Location;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -131,8 +133,17 @@ final class OutputOptions {
                 .filter(path -> !path.equals(PathOptions.STANDARD_STREAM))
                 .map(invocation::location)
                 .toList(),
+            started(),
             new SystemScheduler());
     return folder;
+  }
+
+  /** The launcher tells, since a JVM may be slow to start, or be a worker's. */
+  private Instant started() {
+    String micros = invocation.variable("PERMACODE_STARTED_MICROS");
+    return micros.isEmpty()
+        ? Instant.now()
+        : Instant.EPOCH.plus(Long.parseLong(micros), ChronoUnit.MICROS);
   }
 
   private boolean isChosen(Request.Option option) {

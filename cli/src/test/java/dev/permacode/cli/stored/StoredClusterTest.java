@@ -286,7 +286,7 @@ final class StoredClusterTest {
     cli.run(load, "jobs/restated", "inputs/first-try", "--id", "first-try")
         .failed(1, "at revision 2");
     cli.run(load, "jobs/partitioned", "inputs/days", "--id", "days", "--append")
-        .failed(1, "day=2", "at revision 2");
+        .failed(1, "day=2/a.csv was forgotten or restated");
     cli.run(load, "jobs/restated", "inputs/late", "--revision", 3).succeeded();
     assertThat(idsIn(cli, "restated")).isEqualTo(ids(90, 95));
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param discard the drafts of runs that have been ended
  * @param files the drafts to publish, by their files' names
  * @param manifests the same, to be published last
+ * @param checksums of those drafts whose names are taken, so that being there shows nothing
  */
 public record LogEntry(
     String run,
@@ -34,8 +35,16 @@ public record LogEntry(
     List<String> discard,
     List<String> delete,
     Map<String, String> files,
-    SortedMap<String, String> manifests) {
+    SortedMap<String, String> manifests,
+    Optional<Map<String, String>> checksums) {
   static final LogEntry NONE = setting("", State.NEW);
+
+  /** What an entry says of a manifest that never came, or has gone. Some files may be there. */
+  public record Lost(String run, Set<String> files) {
+    public Lost {
+      files = new TreeSet<>(files);
+    }
+  }
 
   /**
    * What holds for the folder once the change is made.
@@ -45,10 +54,27 @@ public record LogEntry(
    * @param marks the latest of the codes that were written to it, by their dictionary's name
    * @param excusedParts the {@linkplain Job#partKey keys} of parts that are gone on purpose, while
    *     other parts of their loads lie elsewhere
+   * @param lost by the manifests' names
+   * @param forgotten whether it was deleted with its records, so that its revision is not known
+   * @param startedMicros when the command of its last {@code bitmap} or {@code export} started
    */
   public record State(
-      long floor, Optional<String> owner, Map<String, String> marks, Set<String> excusedParts) {
-    public static final State NEW = new State(0, Optional.empty(), Map.of(), Set.of());
+      long floor,
+      Optional<String> owner,
+      Map<String, String> marks,
+      Set<String> excusedParts,
+      Optional<Map<String, Lost>> lost,
+      Optional<Boolean> forgotten,
+      Optional<Long> startedMicros) {
+    public static final State NEW =
+        new State(
+            0,
+            Optional.empty(),
+            Map.of(),
+            Set.of(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty());
 
     public State {
       marks = new TreeMap<>(marks);
@@ -56,11 +82,48 @@ public record LogEntry(
     }
 
     public State raisedTo(long revision, Optional<String> id) {
-      return new State(revision, id, marks, excusedParts);
+      return new State(revision, id, marks, excusedParts, lost, forgotten, startedMicros);
+    }
+
+    public Map<String, Lost> lostManifests() {
+      return lost.orElse(Map.of());
+    }
+
+    public boolean hasLost(String file) {
+      return lostManifests().values().stream().anyMatch(each -> each.files.contains(file));
+    }
+
+    public State withLost(Map<String, Lost> all) {
+      return new State(
+          floor,
+          owner,
+          marks,
+          excusedParts,
+          Optional.of(new TreeMap<>(all)),
+          forgotten,
+          startedMicros);
+    }
+
+    public State withoutLost(Collection<String> manifests) {
+      Map<String, Lost> left = new TreeMap<>(lostManifests());
+      manifests.forEach(left::remove);
+      return withLost(left);
+    }
+
+    public boolean wasForgotten() {
+      return forgotten.orElse(false);
+    }
+
+    public State withForgotten(boolean was) {
+      return new State(floor, owner, marks, excusedParts, lost, Optional.of(was), startedMicros);
+    }
+
+    public State startedAt(long micros) {
+      return new State(floor, owner, marks, excusedParts, lost, forgotten, Optional.of(micros));
     }
 
     public State withNoMarks() {
-      return new State(floor, owner, Map.of(), excusedParts);
+      return new State(floor, owner, Map.of(), excusedParts, lost, forgotten, startedMicros);
     }
 
     public State having(@Nullable Origin codes) {
@@ -75,7 +138,7 @@ public record LogEntry(
       }
       Map<String, String> all = new TreeMap<>(marks);
       all.put(codes.dictionary(), codes.mark().abridged().toString());
-      return new State(floor, owner, all, excusedParts);
+      return new State(floor, owner, all, excusedParts, lost, forgotten, startedMicros);
     }
 
     public @Nullable Mark markOf(String dictionary) {
@@ -86,13 +149,19 @@ public record LogEntry(
     public State excusing(Collection<String> parts) {
       Set<String> all = new TreeSet<>(excusedParts);
       all.addAll(parts);
-      return new State(floor, owner, marks, all);
+      return new State(floor, owner, marks, all, lost, forgotten, startedMicros);
     }
   }
 
   /** One that touches no file. */
   public static LogEntry setting(String run, State state) {
-    return new LogEntry(run, state, List.of(), List.of(), List.of(), Map.of(), new TreeMap<>());
+    return discarding(run, state, List.of());
+  }
+
+  /** One that touches only drafts. */
+  public static LogEntry discarding(String run, State state, List<String> drafts) {
+    return new LogEntry(
+        run, state, List.of(), drafts, List.of(), Map.of(), new TreeMap<>(), Optional.empty());
   }
 
   public Stream<String> drafts() {
@@ -110,6 +179,11 @@ public record LogEntry(
         Stream.of(entry.delete, entry.files.keySet(), entry.manifests.keySet())
                 .flatMap(Collection::stream)
                 .allMatch(Manifest::isPlainName)
+            && entry.state.lostManifests().entrySet().stream()
+                .allMatch(
+                    lost ->
+                        ManifestName.parse(lost.getKey()) != null
+                            && lost.getValue().files.stream().allMatch(Manifest::isPlainName))
             && Stream.concat(entry.discard.stream(), entry.drafts())
                 .allMatch(OutputFolder::isDraft);
     if (!isSafe) {

@@ -69,10 +69,10 @@ public record Manifest(
    *
    * @param id that its load was given, or else empty
    * @param withdrawn whether it has lost files on purpose, and so refuses its job's late runs
-   * @param withdrawnFrom the folders of those files, if they are known
+   * @param withdrawnFiles those files, if they are known
    * @param finished false if it only stands for a claim
    */
-  public record Earlier(String id, boolean withdrawn, Set<String> withdrawnFrom, boolean finished)
+  public record Earlier(String id, boolean withdrawn, Set<String> withdrawnFiles, boolean finished)
       implements Place {}
 
   /**
@@ -147,14 +147,13 @@ public record Manifest(
       boolean isNamed =
           standing
               .map(known -> known.name.equals(job.id()))
-              .orElseGet(() -> job.parts() > 1 || !RANDOM_ID.matcher(job.id()).matches());
+              .orElseGet(() -> job.parts() > 1 || !looksRandom(job.id()));
       boolean isWithdrawn = replacedBy.isPresent() || removedBy.isPresent();
       return new Earlier(
           job.isLoad() && isNamed ? job.id() : "",
           isWithdrawn,
           Stream.concat(withdrawn.stream(), withdrawnEmpty.stream())
               .flatMap(inputs -> inputs.keySet().stream())
-              .map(Manifest::folderOf)
               .collect(toSet()),
           version > 0 || !job.isLoad() || !isWithdrawn || !files.isEmpty());
     }
@@ -205,6 +204,11 @@ public record Manifest(
             && files.keySet().stream().allMatch(Manifest::isPlainName)
             && revised.folders.stream().allMatch(folder -> isBelow(folder) && folder.endsWith("/"))
         : name == null && files.keySet().stream().allMatch(Manifest::isBelow);
+  }
+
+  /** Whether it is shaped like the id of a load that was given none. */
+  public static boolean looksRandom(String id) {
+    return RANDOM_ID.matcher(id).matches();
   }
 
   static boolean isPlainName(String name) {
@@ -285,6 +289,17 @@ public record Manifest(
   public Optional<Input> inputOf(String name) {
     return Optional.ofNullable(Objects.requireNonNull(files.get(name)).content)
         .flatMap(Content::input);
+  }
+
+  /** Whether the files that both have are made from the same inputs. */
+  public boolean agreesWith(Manifest other) {
+    return files.keySet().stream()
+        .filter(name -> other.files.containsKey(name))
+        .allMatch(
+            name ->
+                inputOf(name)
+                    .map(Input::fingerprint)
+                    .equals(other.inputOf(name).map(Input::fingerprint)));
   }
 
   /** The file's columns of codes. */

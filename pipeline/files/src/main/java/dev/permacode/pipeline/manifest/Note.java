@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.manifest;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -7,13 +8,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says that a run has begun in a folder, and has not finished. It is an empty file, so listing the
- * notes reads them. Nothing tells whether the run is still alive.
+ * Says that a run has begun in a folder, and has not finished. Its name has all that readers need.
+ * Nothing tells whether the run is still alive.
  *
  * @param depth of the folder below the run's DIR
- * @param serial {@link #FIRST}, {@link #FAILED}, or the number of the survey that it follows
+ * @param serial {@link #FIRST}, {@link #FAILED}, {@link #LISTED}, or the number of the survey that
+ *     it follows
  * @param madeFolders how many, from DIR upwards, were made before it was known who may read them
- * @param files how many the run had when it went to commit them; or else 0
+ * @param files how many the run had when it went to commit or publish them; or else 0
  * @param label the id, if that is fit for a file's name; or else empty
  */
 public record Note(
@@ -32,6 +34,19 @@ public record Note(
 
   /** Only says that the run which left the other notes has given up. */
   public static final int FAILED = -1;
+
+  /** Only says which inputs the run has found. */
+  public static final int LISTED = -2;
+
+  /**
+   * The text of some of a run's notes in its DIR, which tells its retry from other runs.
+   *
+   * @param startedMicros when a {@code bitmap} or {@code export} started, by its own clock; or 0
+   * @param paths a digest of its PATHs, if it has listed them
+   * @param names of its files below DIR. A {@link #LISTED} note, which anyone may read, has
+   *     digests.
+   */
+  public record Work(int parts, long startedMicros, String paths, List<String> names) {}
 
   private static final String LABEL = "[\\w=+@-]{0,64}";
   private static final Pattern NAME =

@@ -1,13 +1,17 @@
 package dev.permacode.pipeline.manifest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.permacode.pipeline.support.Json;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,22 +85,58 @@ public record OutputFolder(Location location) {
     return area(LOG).isSafeToShare();
   }
 
-  public long lastNumber() throws IOException {
+  private List<Long> numbers() throws IOException {
     return area(LOG).names().stream()
         .filter(ENTRY.asMatchPredicate())
-        .mapToLong(name -> Long.parseLong(name.substring(1)))
-        .max()
-        .orElse(0);
+        .map(name -> Long.parseLong(name.substring(1)))
+        .sorted()
+        .toList();
+  }
+
+  public long lastNumber() throws IOException {
+    List<Long> numbers = numbers();
+    return numbers.isEmpty() ? 0 : numbers.getLast();
   }
 
   public Head head() throws IOException {
     long number = lastNumber();
-    Location file = entryFile(number);
-    return new Head(number, number == 0 ? LogEntry.NONE : LogEntry.parse(file, bytesOf(file)));
+    return new Head(number, entry(number));
   }
 
+  /** Of the last entry that has a lower number. */
+  public LogEntry.State stateBefore(long number) throws IOException {
+    return entry(numbers().stream().filter(each -> each < number).reduce(0L, Math::max)).state();
+  }
+
+  private LogEntry entry(long number) throws IOException {
+    Location file = entryFile(number);
+    return number == 0 ? LogEntry.NONE : LogEntry.parse(file, bytesOf(file));
+  }
+
+  /** By a listing, since NFS may go on saying that a name is absent. */
   public boolean hasEntryAfter(long number) throws IOException {
-    return entryFile(number + 1).status() != null;
+    return lastNumber() > number;
+  }
+
+  /** Whether that is still the last entry. A log that was deleted starts its numbers again. */
+  public boolean isAt(Head seen) throws IOException {
+    return lastNumber() == seen.number && entry(seen.number).run().equals(seen.entry.run());
+  }
+
+  /** Whether that entry is still in the log. */
+  public boolean has(Head seen) throws IOException {
+    return lastNumber() >= seen.number && entry(seen.number).run().equals(seen.entry.run());
+  }
+
+  /** Whether any entry has had a manifest of that id. It may read the whole log. */
+  public boolean hasEverHad(String idDigest) throws IOException {
+    for (long number : numbers().reversed()) {
+      if (entry(number).manifests().keySet().stream()
+          .anyMatch(name -> name.startsWith(ManifestName.PREFIX + idDigest))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns false if another run has created the entry after that one. */
@@ -123,6 +163,23 @@ public record OutputFolder(Location location) {
 
   public void write(Note note) throws IOException {
     var _ = fileOf(note).create(Audience.EVERYONE, new byte[0]);
+  }
+
+  public void write(Note note, Note.Work work, Audience audience) throws IOException {
+    var _ = fileOf(note).create(audience, Json.stored(Manifest.FORMAT, work).getBytes(UTF_8));
+  }
+
+  /** Null if the note is empty, or has gone. */
+  public Note.@Nullable Work workOf(Note note) throws IOException {
+    Location file = fileOf(note);
+    try {
+      byte[] text = bytesOf(file);
+      return text.length == 0
+          ? null
+          : Json.parse(file.toString(), text, Manifest.FORMAT, Note.Work.class);
+    } catch (NoSuchFileException ended) {
+      return null;
+    }
   }
 
   /** The folder whose note that file is. */
@@ -203,6 +260,15 @@ public record OutputFolder(Location location) {
         .map(ManifestName::parse)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** The same, read. */
+  public Map<ManifestName, Manifest> manifests(String idDigest) throws IOException {
+    Map<ManifestName, Manifest> manifests = new LinkedHashMap<>();
+    for (ManifestName name : manifestNames(idDigest)) {
+      manifests.put(name, read(name));
+    }
+    return manifests;
   }
 
   public Manifest read(ManifestName name) throws IOException {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * their own. It touches no data, and what readers refused before, they still refuse.
  */
 public final class Adoption {
+  static final String COMMAND = "adopt";
+
   /**
    * What was done.
    *
@@ -71,7 +74,7 @@ public final class Adoption {
       Found of, String below, SortedMap<String, Manifest.Entry> files, Set<String> folders) {}
 
   private final Location top;
-  private final LogWriter writer = new LogWriter(new SystemScheduler(), true);
+  private final LogWriter writer = new LogWriter(new SystemScheduler(), true, COMMAND);
   private final List<Found> found = new ArrayList<>();
 
   /** By the folders' names below DIR, so that each comes after those above it. */
@@ -79,6 +82,12 @@ public final class Adoption {
 
   /** The folders in which a tombstone refuses late runs. Revision 2 does that from now on. */
   private final Set<String> restated = new HashSet<>();
+
+  /** The ids that have tombstones, by the folders that they share with others. */
+  private final Map<String, Set<String>> restatedIds = new HashMap<>();
+
+  /** The names of the files that those have lost, by their folders. */
+  private final Map<String, Set<String>> withdrawn = new HashMap<>();
 
   /** The jobs that would have another's id in some folder. */
   private final Set<String> namesakes = new HashSet<>();
@@ -104,7 +113,7 @@ public final class Adoption {
       try {
         if (new OutputFolder(above)
             .earlierManifests().values().stream()
-                .flatMap(manifest -> manifest.files().keySet().stream())
+                .flatMap(Adoption::namesIn)
                 .anyMatch(name -> (name + "/").startsWith(below))) {
           throw needed(above);
         }
@@ -114,8 +123,14 @@ public final class Adoption {
     }
   }
 
+  private static Stream<String> namesIn(Manifest earlier) {
+    return Stream.concat(
+        earlier.files().keySet().stream(),
+        ((Manifest.Earlier) earlier.place()).withdrawnFiles().stream());
+  }
+
   private static PermacodeException needed(Location folder) {
-    return PermacodeException.invalid(
+    return Refusal.withNoGap(
         "%s was written by a release before revisions. Once none of that release's commands"
                 .formatted(folder)
             + " writes to it any more, run: permacode adopt "
@@ -150,7 +165,7 @@ public final class Adoption {
         passedOver.deleteFrom(folder.location());
       }
     }
-    return new Result(adopted, restated.isEmpty() ? 1 : 2);
+    return new Result(adopted, restated.isEmpty() && restatedIds.isEmpty() ? 1 : 2);
   }
 
   private void read(String home) throws IOException {
@@ -198,13 +213,33 @@ public final class Adoption {
 
   /** One that doesn't say where its job had files speaks for its whole DIR. */
   private void noteTombstone(Found each) {
-    if (each.place().withdrawn() && each.place().withdrawnFrom().isEmpty()) {
-      shares.keySet().stream().filter(below -> below.startsWith(each.home)).forEach(restated::add);
+    if (!each.place().withdrawn()) {
+      return;
     }
-    for (String below : each.place().withdrawnFrom()) {
+    Set<String> folders = new HashSet<>();
+    for (String file : each.place().withdrawnFiles()) {
+      String below = Manifest.folderOf(file);
       sharesIn(each.home + below);
-      restated.add(each.home + below);
+      folders.add(each.home + below);
+      withdrawn
+          .computeIfAbsent(each.home + below, _ -> new TreeSet<>())
+          .add(file.substring(below.length()));
     }
+    if (isShared(each.home)) {
+      // A floor would cover every id, so that all runs had to give revision 2, stragglers too.
+      if (each.manifest.isTombstone() || folders.isEmpty()) {
+        restatedIds.computeIfAbsent(each.home, _ -> new TreeSet<>()).add(each.place().id());
+      }
+      folders.stream().filter(below -> sharesIn(below).isEmpty()).forEach(restated::add);
+    } else if (folders.isEmpty()) {
+      shares.keySet().stream().filter(below -> below.startsWith(each.home)).forEach(restated::add);
+    } else {
+      restated.addAll(folders);
+    }
+  }
+
+  private boolean isShared(String home) {
+    return sharesIn(home).stream().map(share -> share.of.jobKey()).distinct().count() > 1;
   }
 
   private void findNamesakes(List<Share> inFolder) {
@@ -215,11 +250,18 @@ public final class Adoption {
     jobsById.values().stream().filter(jobs -> jobs.size() > 1).forEach(namesakes::addAll);
   }
 
-  /** Returns false if the folder has a log already. */
+  /** Returns false if the folder has been adopted, or written to, already. */
   private boolean convert(String below) throws IOException {
     OutputFolder folder = Destinations.folderAt(top, below);
     List<Found> own = found.stream().filter(each -> each.home.equals(below)).toList();
-    if (folder.lastNumber() > 0) {
+    OutputFolder.Head head = writer.settle(folder);
+    // An earlier try's drafts may have expired.
+    boolean isUnfinished =
+        !head.state().lostManifests().isEmpty()
+            && head.state().lostManifests().values().stream()
+                .allMatch(lost -> lost.files().isEmpty())
+            && folder.notes().isEmpty();
+    if (head.number() > 0 && !isUnfinished) {
       if (own.isEmpty()) {
         return false;
       }
@@ -236,21 +278,34 @@ public final class Adoption {
     LogEntry.State state = LogEntry.State.NEW.excusing(partsWithdrawnAmong(own));
     SortedMap<String, String> drafts = new TreeMap<>();
     Set<String> ids = new HashSet<>();
+    Set<String> retired = new TreeSet<>(withdrawn.getOrDefault(below, Set.of()));
     for (Share share : sharesIn(below)) {
       String id = namesakes.contains(share.of.jobKey()) ? share.of.jobKey() : share.of.place().id();
+      boolean isRestated = restatedIds.getOrDefault(share.of.home, Set.of()).contains(id);
+      retired.removeAll(share.files.keySet());
       Manifest manifest =
           share.of.manifest.with(
               new Manifest.Revised(
-                  new Revision(id, revision), writer.run, share.below, share.folders),
+                  new Revision(id, isRestated ? 2 : revision),
+                  writer.run,
+                  share.below,
+                  share.folders),
               share.files);
       ManifestName name = manifest.name(!share.of.fileName.endsWith(".json"));
       drafts.put(name.toString(), writer.draft(folder, name, manifest, share.of.audience));
       state = state.having(manifest.origin());
       ids.add(id);
     }
+    List<Revision> emptied = new ArrayList<>();
+    restatedIds.getOrDefault(below, Set.of()).stream()
+        .filter(id -> !ids.contains(id))
+        .forEach(id -> emptied.add(new Revision(id, 2)));
     if (drafts.isEmpty()) {
       // Only an entry with a manifest may delete the tombstones.
-      Manifest empty = Forgetting.emptyManifest(writer.run);
+      emptied.add(new Revision("", 1));
+    }
+    for (Revision each : emptied) {
+      Manifest empty = Forgetting.emptyManifest(each, writer.run);
       drafts.put(
           empty.name(true).toString(), writer.draft(folder, empty.name(true), empty, audience));
     }
@@ -259,8 +314,16 @@ public final class Adoption {
     }
     List<String> earlier = own.stream().map(Found::fileName).toList();
     LogEntry entry =
-        new LogEntry(writer.run, state, List.of(), List.of(), earlier, Map.of(), drafts);
-    if (!writer.append(folder, 0, entry, audience)) {
+        new LogEntry(
+            writer.run,
+            state,
+            List.copyOf(retired),
+            List.of(),
+            earlier,
+            Map.of(),
+            drafts,
+            Optional.empty());
+    if (!writer.append(folder, head, entry, audience)) {
       writer.discardLooseDrafts();
       throw PermacodeException.invalid(
           "Another command is writing to %s. Run this again when it has ended.".formatted(folder));

@@ -5,7 +5,6 @@ import static dev.permacode.pipeline.output.Request.Option.OVERWRITE;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.bitmap.BitmapFormat;
-import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -17,12 +16,12 @@ import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,6 +62,15 @@ final class Change {
   private final Revision revision;
   private final Destinations destinations;
   private final List<Note> notes;
+  private final Names names;
+  private final long startedMicros;
+
+  /** The files of the manifests that go, whether or not the run writes them again. */
+  private final Set<String> replacedFiles = new HashSet<>();
+
+  /** The lost manifests that it makes good or replaces. */
+  private final Set<String> mended = new HashSet<>();
+
   private final Set<String> deletedStrangers = new TreeSet<>();
 
   Change(
@@ -71,6 +79,7 @@ final class Change {
       Destinations.Folder target,
       OutputFolder.Head head,
       Notes ownNotes,
+      Floors floors,
       LogWriter writer)
       throws IOException {
     this.request = request;
@@ -78,28 +87,42 @@ final class Change {
     this.target = target;
     this.head = head;
     this.writer = writer;
+    startedMicros = ownNotes.startedMicros;
     folder = target.folder();
     revision = request.revision();
     LogEntry.State state = head.state();
+    names = new Names(request, destinations, target, state);
     boolean isAtFloor = revision.number() == state.floor();
     takes =
         !request.has(APPEND) && !(isAtFloor && state.owner().equals(Optional.of(revision.id())));
     if (head.number() == 0) {
       Adoption.checkNotNeeded(folder);
+      if (target.below().isEmpty()) {
+        // Though it is empty, it may have been forgotten.
+        Adoption.checkNoneAbove(folder.location());
+      }
     }
     if (revision.number() < state.floor()) {
-      throw outranked(state.floor());
+      throw outranked(folder.location(), state);
     } else if (takes && isAtFloor && state.owner().isPresent()) {
       throw ofAnotherId(state.owner().get());
     }
-    for (ManifestName name : folder.manifestNames(takes ? "" : revision.idDigest())) {
-      judge(name);
+    if (!request.sumsUp() && !request.forgets()) {
+      checkFloors(floors);
     }
-    replaced.values().forEach(manifest -> deleted.addAll(manifest.files().keySet()));
+    judgeManifests();
+    replaced.values().forEach(manifest -> replacedFiles.addAll(manifest.files().keySet()));
+    for (var lost : state.lostManifests().entrySet()) {
+      judge(Objects.requireNonNull(ManifestName.parse(lost.getKey())), lost.getValue());
+    }
     checkNames();
+    deleted.addAll(replacedFiles);
     deleted.removeAll(target.files().keySet());
     if (takes && revision.number() > 1 && !request.sumsUp()) {
       findStrangers();
+    }
+    if (request.forgets()) {
+      Forgetting.checkDeleted(folder, deleted);
     }
     for (String name : deleted) {
       checkIsNoInput(name);
@@ -107,14 +130,87 @@ final class Change {
     // Drafts come first, since a run has a note before it has any draft.
     drafts = folder.drafts();
     notes = folder.notes();
-    endedNotes = ownNotes.endedAmong(notes, folder, target.depth(), request.has(APPEND));
+    endedNotes = ownNotes.endedAmong(notes, target.depth(), request.has(APPEND));
     for (Note note : endedNotes) {
       if (request.sumsUp() && !note.command().equals(request.command())) {
         needOverwrite("%s is kept for %s".formatted(folder, note.describe()));
-      } else if (note.revision() == revision.number() && note.files() > destinations.fileCount()) {
+      }
+    }
+  }
+
+  /** Those that it ends at its own revision. */
+  Stream<Note> retriedNotes() {
+    return endedNotes.stream().filter(note -> note.revision() == revision.number());
+  }
+
+  /** Of its id and revision, which it does not end. */
+  Stream<Note> notesOfOtherParts() {
+    return notes.stream()
+        .filter(
+            note ->
+                note.revision() == revision.number() && note.idDigest().equals(revision.idDigest()))
+        .filter(note -> note.part() != request.part().index() && !endedNotes.contains(note));
+  }
+
+  private void checkFloors(Floors floors) throws IOException {
+    // A straggler's own log would refuse it, unless that is the one that was deleted.
+    boolean isUnknown = head.state().wasForgotten();
+    for (Floors.Above above : floors.above(folder.location())) {
+      if (revision.number() < above.state().floor()
+          && (target.below().isEmpty() || !target.files().isEmpty())) {
+        throw outranked(above.folder(), above.state());
+      }
+      isUnknown |= head.number() == 0 && above.state().wasForgotten();
+    }
+    if (isUnknown && target.below().isEmpty()) {
+      needOverwrite(
+          folder
+              + " was deleted and forgotten, perhaps at this revision, and this would fill it again");
+    }
+  }
+
+  private void judgeManifests() throws IOException {
+    // An entry that has lost its drafts may not have deleted what it replaced.
+    boolean resumes = !request.has(APPEND) && !head.state().lostManifests().isEmpty();
+    List<ManifestName> found = folder.manifestNames(takes || resumes ? "" : revision.idDigest());
+    for (ManifestName name : found) {
+      if (takes || isOwn(name) || name.revision() < revision.number()) {
+        judge(name);
+      }
+    }
+    if (!takes && found.isEmpty() && revision.number() > 1 && Manifest.looksRandom(revision.id())) {
+      replaceAdopted();
+    }
+    if (destinations.listing() != 0 && target.below().isEmpty()) {
+      checkListing(found);
+    }
+  }
+
+  private boolean isOwn(ManifestName name) {
+    return name.idDigest().equals(revision.idDigest());
+  }
+
+  /** The first releases did not record whether such an id was given, so it was adopted as none. */
+  private void replaceAdopted() throws IOException {
+    for (ManifestName name : folder.manifestNames("")) {
+      Manifest manifest = name.revision() < revision.number() ? folder.read(name) : null;
+      if (manifest != null && manifest.job().id().equals(revision.id())) {
+        replaced.put(name, manifest);
+      }
+    }
+  }
+
+  /** Readers refuse parts that have shared out different files. */
+  private void checkListing(List<ManifestName> found) throws IOException {
+    Optional<ManifestName> part =
+        found.stream()
+            .filter(name -> isOwn(name) && name.revision() == revision.number())
+            .findFirst();
+    if (request.part().count() > 1 && part.isPresent()) {
+      Manifest other = folder.read(part.get());
+      if (other.listing() != destinations.listing()) {
         throw needsRevision(
-            "%s is kept for %s, which had %,d files and did not finish. Run that again"
-                .formatted(folder, note.describe(), note.files()));
+            "%s holds %s, which shared out other files".formatted(folder, other.job()));
       }
     }
   }
@@ -145,6 +241,32 @@ final class Change {
     }
   }
 
+  /** The same rule, by all that the log still tells. */
+  private void judge(ManifestName name, LogEntry.Lost lost) throws IOException {
+    boolean isLower = name.revision() < revision.number();
+    if (!isOwn(name) && !takes && (request.has(APPEND) || !isLower)) {
+      return;
+    } else if (name.revision() > revision.number()) {
+      throw outranked(name.revision());
+    } else if (!isLower) {
+      if (isOwn(name)
+          && name.part().count() == request.part().count()
+          && !name.part().equals(request.part())) {
+        return;
+      }
+      Set<String> lacking = new TreeSet<>(lost.files());
+      lacking.removeAll(target.files().keySet());
+      folder.retiredAmong(lacking).forEach(lacking::remove);
+      if (!isOwn(name) || !lacking.isEmpty()) {
+        throw needsRevision(
+            "%s is kept for another run, which has no manifest yet for %s"
+                .formatted(folder, lost.files().isEmpty() ? "its files" : describe(lost.files())));
+      }
+    }
+    mended.add(name.toString());
+    replacedFiles.addAll(lost.files());
+  }
+
   /** A revision is easily given to the wrong folder, or without {@code --append}. */
   private void checkMayReplace(Manifest other) {
     if (other.files().isEmpty()) {
@@ -157,7 +279,11 @@ final class Change {
             .formatted(describe(other.files().keySet()), folder, job);
     if ((request.sumsUp() || Job.sumsUp(job.command())) && !job.worksLike(destinations.job())) {
       needOverwrite(loss + (job.command().equals(request.command()) ? " with other options" : ""));
-    } else if (request.sumsUp()
+    } else if (!job.command().equals(request.command())
+        || (!request.sumsUp()
+            && !job.dictionaryIdentity().equals(destinations.job().dictionaryIdentity()))) {
+      needOverwrite(loss);
+    } else if (job.makesBitmaps()
         && !job.id().equals(destinations.job().id())
         && !target.files().isEmpty()
         && target.files().keySet().stream()
@@ -175,8 +301,7 @@ final class Change {
 
   private void needOverwrite(String loss) {
     if (!request.has(OVERWRITE)) {
-      throw PermacodeException.invalid(
-          loss + ". Choose another --out, or if that is meant, add --overwrite.");
+      throw Refusal.of(loss + ". Choose another --out, or if that is meant, add --overwrite.");
     }
   }
 
@@ -212,33 +337,25 @@ final class Change {
     }
   }
 
+  /** Those of the run's names that files have. It asks afresh, and refuses another's. */
+  Set<String> takenNames() throws IOException {
+    return names.checkFree(replacedFiles);
+  }
+
   private void checkNames() throws IOException {
-    Set<String> present = new TreeSet<>();
-    for (var found : folder.location().statuses(target.files().keySet()).entrySet()) {
-      if (found.getValue().kind() == Location.Kind.FOLDER) {
-        throw PermacodeException.invalid(
-            folder.location().resolve(found.getKey())
-                + " exists already, as a folder. Choose another --out.");
-      } else if (!deleted.contains(found.getKey())) {
-        present.add(found.getKey());
-      }
+    var _ = takenNames();
+    if (request.sumsUp()) {
+      return;
+    } else if (!takes) {
+      names.checkNoNamesake(replacedFiles);
     }
-    Map<String, Job> writers = present.isEmpty() ? Map.of() : writersOfFiles();
-    for (String name : present) {
-      Location file = folder.location().resolve(name);
-      if (writers.containsKey(name)) {
-        throw PermacodeException.invalid(
-            "%s belongs to %s. Give the input another name, or choose another --out."
-                .formatted(file, writers.get(name)));
-      } else if (!request.has(OVERWRITE)) {
-        throw PermacodeException.invalid(
-            file + " exists already. Choose another --out, or replace it with --overwrite.");
-      }
-    }
-    List<String> retired =
-        request.sumsUp() ? List.of() : folder.retiredAmong(target.files().keySet());
+    Set<String> added = new TreeSet<>(target.files().keySet());
+    // A new revision can give a bitmap no new name.
+    added.removeIf(
+        name -> Destinations.keepsName(name) && (earlier == null || replacedFiles.contains(name)));
+    List<String> retired = folder.retiredAmong(added);
     if (!retired.isEmpty()) {
-      throw PermacodeException.invalid(
+      throw Refusal.of(
           "%s was forgotten or restated, and its name is not used again. Leave out its input,"
                   .formatted(folder.location().resolve(retired.getFirst()))
               + " give that another name, or bring it back with --revision %d."
@@ -246,29 +363,9 @@ final class Change {
     }
   }
 
-  /** By the files' names. It opens every manifest, so it is asked only where something is amiss. */
-  private Map<String, Job> writersOfFiles() throws IOException {
-    Map<String, Job> writers = new HashMap<>();
-    for (ManifestName name : folder.manifestNames("")) {
-      Manifest manifest = folder.read(name);
-      manifest.files().keySet().forEach(file -> writers.put(file, manifest.job()));
-    }
-    return writers;
-  }
-
   /** Other programs would read them beside the files that are to replace them. */
   private void findStrangers() throws IOException {
-    for (var entry : folder.location().list("").entrySet()) {
-      String name = entry.getKey();
-      if (entry.getValue().kind() != Location.Kind.FOLDER
-          && FileNames.isPlain(name)
-          && FileNames.hasKnownEnding(name)
-          && !deleted.contains(name)
-          && !target.files().containsKey(name)) {
-        deletedStrangers.add(name);
-      }
-    }
-    deletedStrangers.removeAll(deletedStrangers.isEmpty() ? Set.of() : writersOfFiles().keySet());
+    deletedStrangers.addAll(names.strangersBeside(replacedFiles));
     if (!deletedStrangers.isEmpty()) {
       needOverwrite(
           "This would remove %s from %s, which no manifest lists"
@@ -280,8 +377,7 @@ final class Change {
   private void checkIsNoInput(String name) throws IOException {
     Location file = folder.location().resolve(name);
     if (destinations.isInput(file)) {
-      throw PermacodeException.invalid(
-          file + " is an input, and would be removed. Choose another --out.");
+      throw Refusal.withNoGap(file + " is an input, and would be removed. Choose another --out.");
     }
   }
 
@@ -292,7 +388,11 @@ final class Change {
 
   /** The entry that makes the change, with these drafts. */
   LogEntry entry(
-      String run, Manifest manifest, Map<String, String> files, Map<String, String> manifests) {
+      String run,
+      Manifest manifest,
+      Map<String, String> files,
+      Map<String, String> manifests,
+      Map<String, String> checksums) {
     Set<String> delete = new LinkedHashSet<>(deleted);
     replaced.forEach(
         (name, each) -> delete.addAll(List.of(name.toString(), each.job().invalidRowsName())));
@@ -305,9 +405,14 @@ final class Change {
     Set<String> living = new HashSet<>(Notes.runsOf(notes));
     living.removeAll(Notes.runsOf(endedNotes));
     living.add(run);
-    LogEntry.State state = head.state().excusing(partsThatLeave());
+    LogEntry.State state = head.state().excusing(partsThatLeave()).withoutLost(mended);
     if (takes) {
-      state = state.raisedTo(revision.number(), Optional.of(revision.id())).withNoMarks();
+      state =
+          state
+              .raisedTo(revision.number(), Optional.of(revision.id()))
+              .withNoMarks()
+              .startedAt(startedMicros);
+      state = state.withForgotten(state.wasForgotten() && !target.below().isEmpty());
     }
     for (Origin origin : manifest.origins()) {
       state = state.having(origin);
@@ -320,7 +425,8 @@ final class Change {
         drafts.stream().filter(draft -> !living.contains(OutputFolder.runOf(draft))).toList(),
         List.copyOf(delete),
         files,
-        new TreeMap<>(manifests));
+        new TreeMap<>(manifests),
+        Optional.of(new TreeMap<>(checksums)));
   }
 
   /** Of loads whose other parts lie in other folders, where readers would miss these. */
@@ -336,13 +442,25 @@ final class Change {
         .toList();
   }
 
+  private PermacodeException outranked(Location where, LogEntry.State state) throws IOException {
+    return request.sumsUp() || (where.equals(folder.location()) && !state.wasForgotten())
+        ? outranked(state.floor())
+        : Refusal.of(
+            "%s has been restated or forgotten, with all below it: it is at revision %d, and this is revision %d."
+                    .formatted(where, state.floor(), revision.number())
+                + " If these rows belong there, give --revision %d%s."
+                    .formatted(
+                        state.floor(),
+                        state.wasForgotten() && target.below().isEmpty()
+                            ? " and --overwrite"
+                            : ""));
+  }
+
   private PermacodeException outranked(long other) throws IOException {
     if (request.sumsUp()) {
-      return PermacodeException.invalid(
-          "Another run has taken this one's place in %s. Run the one that you want again, alone."
-              .formatted(folder));
+      return Refusal.overtaken(folder);
     }
-    return PermacodeException.invalid(
+    return Refusal.of(
         "%s has been restated or forgotten: it is at revision %d, and this is revision %d."
                 .formatted(folder, other, revision.number())
             + " To add late files, give --append, a new --id and --revision %d.".formatted(other)
@@ -358,10 +476,13 @@ final class Change {
   }
 
   private PermacodeException needsRevision(String cause) throws IOException {
-    return PermacodeException.invalid(
-        "%s. If these are more rows, give --append and a new --id. To replace what is there, give"
-                .formatted(cause)
-            + " --revision %d.".formatted(nextRevision()));
+    return Refusal.of(withAdvice(cause));
+  }
+
+  String withAdvice(String cause) throws IOException {
+    return "%s. If these are more rows, give --append and a new --id. To replace what is there, give"
+            .formatted(cause)
+        + " --revision %d.".formatted(nextRevision());
   }
 
   private long nextRevision() throws IOException {
@@ -372,7 +493,11 @@ final class Change {
   /** Of the folder's floor, and of one id's manifests, or all if the digest is empty. */
   static long highestRevision(OutputFolder folder, OutputFolder.Head head, String idDigest)
       throws IOException {
-    return folder.manifestNames(idDigest).stream()
+    Stream<ManifestName> lost =
+        head.state().lostManifests().keySet().stream()
+            .filter(name -> name.contains(idDigest))
+            .map(name -> Objects.requireNonNull(ManifestName.parse(name)));
+    return Stream.concat(folder.manifestNames(idDigest).stream(), lost)
         .mapToLong(ManifestName::revision)
         .reduce(head.state().floor(), Math::max);
   }

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -11,8 +12,10 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -59,12 +62,23 @@ final class Destinations {
     names =
         plan.files().stream()
             .map(file -> file.name().substring(Manifest.folderOf(file.name()).length()))
-            .map(name -> request.sumsUp() ? name : request.revision().nameFor(name))
+            .map(
+                name ->
+                    request.sumsUp() || keepsName(name) ? name : request.revision().nameFor(name))
             .toList();
     for (int index = 0; index < names.size(); index++) {
       byFolder.computeIfAbsent(belowOf(index), _ -> new TreeMap<>()).put(names.get(index), index);
     }
     foldersOfJob = plan.namesOfJob().map(Manifest::folderOf).collect(toSet());
+  }
+
+  /** A bitmap's name is its group, so no revision may change it. */
+  static boolean keepsName(String name) {
+    return BitmapFormat.of(name) != null;
+  }
+
+  long listing() {
+    return plan.listing();
   }
 
   Job job() {
@@ -77,10 +91,6 @@ final class Destinations {
 
   String belowOf(int file) {
     return Manifest.folderOf(plan.files().get(file).name());
-  }
-
-  int fileCount() {
-    return plan.files().size();
   }
 
   /** Of the folders that the run has files for. */
@@ -106,6 +116,15 @@ final class Destinations {
   static OutputFolder folderAt(Location top, String below) {
     return new OutputFolder(
         below.isEmpty() ? top : top.resolve(below.substring(0, below.length() - 1)));
+  }
+
+  /** The DIR that the folder is so far below. */
+  static OutputFolder topOf(OutputFolder folder, int depth) {
+    Location top = folder.location();
+    for (int up = 0; up < depth; up++) {
+      top = Objects.requireNonNullElse(top.parent(), top);
+    }
+    return new OutputFolder(top);
   }
 
   /** Null if the run has no file of that name, or makes it of more than one input. */
@@ -134,14 +153,34 @@ final class Destinations {
 
   /** Those below the folder that have records, other than hidden ones and those behind a link. */
   static Set<String> outputFoldersBelow(Location top) throws IOException {
+    return outputFoldersBelow(top, inner -> inner.real().equals(inner));
+  }
+
+  /** The same as readers find them, through links too. */
+  static Set<String> outputFoldersReachedFrom(Location top) throws IOException {
+    Location real = top.real();
+    Set<Location> followed = new HashSet<>(Set.of(real));
+    return outputFoldersBelow(
+        top,
+        inner ->
+            inner.real().equals(inner)
+                || (real.nameOf(inner.real()).isEmpty() && followed.add(inner.real())));
+  }
+
+  @FunctionalInterface
+  private interface Entered {
+    boolean test(Location folder) throws IOException;
+  }
+
+  private static Set<String> outputFoldersBelow(Location top, Entered entered) throws IOException {
     Set<String> found = new TreeSet<>();
-    addOutputFolders(top.real(), "", found);
+    addOutputFolders(top.real(), "", entered, found);
     found.remove("");
     return found;
   }
 
-  private static void addOutputFolders(Location folder, String below, Set<String> found)
-      throws IOException {
+  private static void addOutputFolders(
+      Location folder, String below, Entered entered, Set<String> found) throws IOException {
     Map<String, Location.Status> entries;
     try {
       entries = folder.list("");
@@ -156,8 +195,8 @@ final class Destinations {
         found.add(below);
       } else if (entry.getValue().kind() == Location.Kind.FOLDER
           && FileNames.isPlainFolder(name)
-          && inner.real().equals(inner)) {
-        addOutputFolders(inner, below + name + "/", found);
+          && entered.test(inner)) {
+        addOutputFolders(inner.real(), below + name + "/", entered, found);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.output;
 
+import static dev.permacode.pipeline.output.Request.Option.APPEND;
 import static dev.permacode.pipeline.output.Request.Option.NO_SYNC;
 
 import dev.permacode.core.FileErrors;
@@ -13,8 +14,11 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.input.Unfinished;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
@@ -23,12 +27,16 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,17 +56,25 @@ public final class FolderOutlet implements Outlet, Closeable {
   final LogWriter writer;
   final Notes notes;
 
-  private FolderOutlet(Location folder, Request given, Scheduler scheduler) throws IOException {
+  /** How many it has created, or may have. */
+  final AtomicInteger entries = new AtomicInteger();
+
+  /** The names of its inputs, once it has found them. */
+  private @Nullable List<String> listed;
+
+  private FolderOutlet(Location folder, Request given, Instant started, Scheduler scheduler)
+      throws IOException {
     this.scheduler = scheduler;
     top = new OutputFolder(folder);
-    writer = new LogWriter(scheduler, !given.has(NO_SYNC));
+    writer = new LogWriter(scheduler, !given.has(NO_SYNC), given.command());
     folder.resolve(OutputFolder.RECORDS).checkWritable();
     boolean isThere = folder.isFolder();
     if (isThere && !top.hasRecords()) {
       Adoption.checkNotNeeded(top);
     }
     List<Note> found = isThere ? top.notes() : List.of();
-    request = given.sumsUp() ? given.at(nextRevision(found)) : given;
+    long startedMicros = given.sumsUp() ? microsOf(started) : 0;
+    request = given.sumsUp() ? given.at(nextRevision(found, startedMicros)) : given;
     notes =
         new Notes(
             top,
@@ -68,12 +84,35 @@ public final class FolderOutlet implements Outlet, Closeable {
                 request.part().index(),
                 writer.run,
                 foldersMade(found)),
+            request.part().count(),
+            startedMicros,
             found);
+    flushFirstNote();
+  }
+
+  private void flushFirstNote() throws IOException {
+    writer.flush(top, OutputFolder::flushNotes);
+    writer.flush(top.location().resolve(OutputFolder.RECORDS), Location::flush);
+    Location folder = top.location().real();
+    for (int left = notes.madeFolders(); left >= 0 && folder != null; left--) {
+      writer.flush(folder, FolderOutput::flushIfOwn);
+      folder = folder.parent();
+    }
   }
 
   /** For a run that will read these PATHs. Close it when the run has ended, in any way. */
   public static FolderOutlet begin(
       Location folder, Request request, List<Location> paths, Scheduler scheduler) {
+    return begin(folder, request, paths, scheduler.now(), scheduler);
+  }
+
+  /** The same, for a command whose PATHs were fixed when it started. */
+  public static FolderOutlet begin(
+      Location folder,
+      Request request,
+      List<Location> paths,
+      Instant started,
+      Scheduler scheduler) {
     // A signal that came during the start must not end the run before it has left its note.
     return scheduler.despiteInterrupt(
         () -> {
@@ -83,7 +122,7 @@ public final class FolderOutlet implements Outlet, Closeable {
               inputFolders.add(path.real());
             }
             checkOutside(folder, inputFolders);
-            return new FolderOutlet(folder, request, scheduler);
+            return new FolderOutlet(folder, request, started, scheduler);
           } catch (IOException e) {
             throw unwritable(folder, e);
           }
@@ -91,9 +130,25 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   /** It is taken before anything is read, so that of two runs the one with newer input wins. */
-  private long nextRevision(List<Note> found) throws IOException {
-    long finished = Change.highestRevision(top, top.head(), "");
+  private long nextRevision(List<Note> found, long startedMicros) throws IOException {
+    List<Long> others = new ArrayList<>();
+    for (Note note : found) {
+      Note.Work work = note.serial() == Note.FIRST ? top.workOf(note) : null;
+      others.add(work == null ? 0 : work.startedMicros());
+    }
+    OutputFolder.Head head = top.head();
+    others.add(head.state().startedMicros().orElse(0L));
+    // A start that lies ahead shows only that another machine's clock does.
+    long nowMicros = microsOf(scheduler.now());
+    if (others.stream().anyMatch(other -> startedMicros < other && other <= nowMicros)) {
+      throw Refusal.overtaken(top);
+    }
+    long finished = Change.highestRevision(top, head, "");
     return 1 + found.stream().mapToLong(Note::revision).reduce(finished, Math::max);
+  }
+
+  private static long microsOf(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time);
   }
 
   /** By this run, or by one that has ended before it knew who may read them. */
@@ -141,18 +196,73 @@ public final class FolderOutlet implements Outlet, Closeable {
     try {
       return step.run();
     } catch (PermacodeException e) {
-      if (!Thread.currentThread().isInterrupted()) {
+      if (!(e.getCause() instanceof Refusal refusal) || Thread.currentThread().isInterrupted()) {
+        throw e;
+      } else if (!refusal.mayLeaveAGap || !wouldBeMissed()) {
         withdraw();
+        throw e;
       }
-      throw e;
+      // Readers pass over a note that is below the floor.
+      long revision = Math.max(request.revision().number(), top.head().state().floor());
+      throw PermacodeException.invalid(
+          "%s Readers will wait for these rows (if they are not wanted, run: permacode forget %s)."
+              .formatted(e.getMessage(), notes.leaveGap(request.at(revision).revision(), writer)));
     } catch (IOException e) {
       throw unwritable(e);
     }
   }
 
+  /** Whether it is a new hour, and not a straggler, or a slip that must not stop a sound folder. */
+  private boolean wouldBeMissed() throws IOException {
+    if (request.sumsUp() || request.forgets()) {
+      return false;
+    } else if (top.lastNumber() == 0) {
+      return top.location().names().stream().allMatch(OutputFolder::isBookkeeping);
+    }
+    return request.has(APPEND)
+        && !top.head().state().wasForgotten()
+        && !Floors.isSummedUp(top)
+        && !top.hasEverHad(request.revision().idDigest());
+  }
+
+  /** Whether its id and revision have a file for each of its inputs, so that it could add none. */
+  private boolean isOnlyAReplay() throws IOException {
+    if (listed == null) {
+      return false;
+    }
+    Revision revision = request.revision();
+    Set<String> lacking = new HashSet<>();
+    Set<String> folders = new HashSet<>(Set.of(""));
+    for (String name : listed) {
+      String below = Manifest.folderOf(name);
+      folders.add(below);
+      lacking.add(below + revision.nameFor(name.substring(below.length())));
+    }
+    boolean hasFinished = false;
+    for (String below : folders) {
+      OutputFolder folder = Destinations.folderAt(top.location(), below);
+      for (ManifestName name : folder.manifestNames(revision.idDigest())) {
+        if (name.revision() == revision.number()) {
+          hasFinished |= below.isEmpty() && name.part().equals(request.part());
+          folder.read(name).files().keySet().forEach(file -> lacking.remove(below + file));
+        }
+      }
+    }
+    return hasFinished && lacking.isEmpty();
+  }
+
+  private void giveUp(Notes left) throws IOException {
+    if (!left.areWithdrawn()) {
+      left.markFailed();
+      if (entries.get() == 0 && (request.forgets() || isOnlyAReplay())) {
+        var _ = left.withdraw(writer);
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
-    despiteInterrupt(Notes::markFailed, notes);
+    despiteInterrupt(this::giveUp, notes);
   }
 
   <T> void despiteInterrupt(LogWriter.Step<T> cleanUp, T item) throws IOException {
@@ -189,7 +299,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   private static void checkOutside(Location folder, Set<Location> inputFolders) throws IOException {
     for (Location above = folder.real(); above != null; above = above.parent()) {
       if (inputFolders.contains(above) && above.isFolder()) {
-        throw PermacodeException.invalid(
+        throw Refusal.withNoGap(
             "--out %s is in the input folder %s, where a later run would read its codes as input."
                     .formatted(folder, above)
                 + " Choose a folder outside it.");
@@ -231,6 +341,16 @@ public final class FolderOutlet implements Outlet, Closeable {
             "The output of %s would have a name that readers pass over.".formatted(source)
                 + " Rename the file, or add --hidden read.");
       }
+    }
+    noteInputs(inputs.selection().digest(), List.copyOf(byName.keySet()));
+  }
+
+  void noteInputs(String paths, List<String> names) {
+    listed = names;
+    try {
+      notes.writeListed(paths, names);
+    } catch (IOException e) {
+      throw unwritable(e);
     }
   }
 

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ final class LogWriter {
 
   private final Scheduler scheduler;
   private final boolean flushes;
+  private final boolean mayDeleteData;
   private final AtomicInteger draftsNamed = new AtomicInteger();
 
   /** Its drafts that no entry may name, which are therefore its own to discard. */
@@ -63,21 +66,43 @@ final class LogWriter {
   /** The folders whose drafts are about to be flushed together. */
   private final Map<OutputFolder, Location.ManyDrafts> together = new ConcurrentHashMap<>();
 
-  LogWriter(Scheduler scheduler, boolean flushes) {
+  LogWriter(Scheduler scheduler, boolean flushes, String command) {
     this.scheduler = scheduler;
     this.flushes = flushes;
+    mayDeleteData = !command.equals(Forgetting.COMMAND) && !command.equals(Adoption.COMMAND);
     run = HexFormat.of().toHexDigits(scheduler.randomLong());
   }
 
-  /** Finishes what the last entry's writer may have left undone. */
+  /**
+   * Finishes what the last entry's writer may have left undone. What can't be, as its drafts have
+   * gone, is lost in the state that is returned, and so in the next entry's.
+   */
   OutputFolder.Head settle(OutputFolder folder) throws IOException {
     OutputFolder.Head head = folder.head();
     SortedMap<String, String> manifests = head.entry().manifests();
     // Publishing uses a draft up, and this one is published last.
     if (!manifests.isEmpty() && folder.draft(manifests.lastEntry().getValue()).status() != null) {
       carryOut(folder, head.entry());
+    } else if (manifests.isEmpty()) {
+      forEach(head.entry().retire(), folder::retire);
     }
-    return head;
+    Map<String, LogEntry.Lost> lost = new TreeMap<>(head.state().lostManifests());
+    for (String name : Published.lacking(folder, head.entry(), manifests.keySet())) {
+      lost.put(name, new LogEntry.Lost(head.entry().run(), head.entry().files().keySet()));
+    }
+    LogEntry.State state = head.state().withLost(lost);
+    if (!lost.isEmpty()) {
+      // Only an entry that was on its way while the folder was deleted and forgotten lowers a
+      // floor.
+      LogEntry.State before = folder.stateBefore(head.number());
+      if (before.floor() > state.floor()) {
+        var _ =
+            folder.createEntryAfter(
+                head.number(), LogEntry.setting(run, before), Audience.EVERYONE);
+        return settle(folder);
+      }
+    }
+    return new OutputFolder.Head(head.number(), LogEntry.setting(head.entry().run(), state));
   }
 
   /** What fails while another writer is changing the folder is looked at again. */
@@ -87,7 +112,7 @@ final class LogWriter {
       try {
         return look.at(head);
       } catch (IOException | PermacodeException e) {
-        if (!folder.hasEntryAfter(head.number())) {
+        if (folder.isAt(head)) {
           throw e;
         }
       }
@@ -96,11 +121,11 @@ final class LogWriter {
 
   /** Appends the entry that the look gives, and looks again if another writer came first. */
   void change(OutputFolder folder, Audience audience, Look<LogEntry> look) throws IOException {
-    record Attempt(long after, LogEntry entry) {}
+    record Attempt(OutputFolder.Head after, LogEntry entry) {}
     folder.make(audience);
     Attempt attempt;
     do {
-      attempt = look(folder, head -> new Attempt(head.number(), look.at(head)));
+      attempt = look(folder, head -> new Attempt(head, look.at(head)));
     } while (!append(folder, attempt.after, attempt.entry, audience));
   }
 
@@ -168,18 +193,22 @@ final class LogWriter {
   }
 
   /**
-   * Creates the entry after that number and carries it out, or else returns false. Only an entry
-   * with a manifest may touch files.
+   * Creates the entry after that one and carries it out, or else returns false. Only an entry with
+   * a manifest may touch files.
    */
-  boolean append(OutputFolder folder, long after, LogEntry entry, Audience audience)
+  boolean append(OutputFolder folder, OutputFolder.Head after, LogEntry entry, Audience audience)
       throws IOException {
     List<Location> drafts = entry.drafts().map(folder::draft).toList();
     if (flushes) {
       folder.flushDrafts();
     }
+    // The next number is free too if the folder has been deleted and forgotten.
+    if (!folder.isAt(after)) {
+      return false;
+    }
     // If the answer is lost, others may be publishing them.
     drafts.forEach(looseDrafts::remove);
-    if (!folder.createEntryAfter(after, entry, audience)) {
+    if (!folder.createEntryAfter(after.number(), entry, audience)) {
       looseDrafts.addAll(drafts);
       return false;
     }
@@ -189,6 +218,9 @@ final class LogWriter {
 
   private void carryOut(OutputFolder folder, LogEntry entry) throws IOException {
     Location location = folder.location();
+    if (!mayDeleteData) {
+      checkDeletesNoData(folder, entry);
+    }
     flush(folder, OutputFolder::flushLog);
     if (!entry.retire().isEmpty()) {
       forEach(entry.retire(), folder::retire);
@@ -203,10 +235,26 @@ final class LogWriter {
         atOnce,
         file -> location.resolve(file.getKey()).publish(folder.draft(file.getValue())));
     flush(location, Location::flush);
+    boolean isWhole = Published.lacking(folder, entry, entry.files().keySet()).isEmpty();
     for (var manifest : entry.manifests().entrySet()) {
-      location.resolve(manifest.getKey()).publish(folder.draft(manifest.getValue()));
+      if (isWhole) {
+        location.resolve(manifest.getKey()).publish(folder.draft(manifest.getValue()));
+      } else {
+        folder.draft(manifest.getValue()).discard();
+      }
     }
     flush(location, Location::flush);
+  }
+
+  private static void checkDeletesNoData(OutputFolder folder, LogEntry entry) throws IOException {
+    Set<String> data = new TreeSet<>(entry.delete());
+    data.removeIf(OutputFolder::isBookkeeping);
+    data.removeAll(Published.absent(folder.location(), data));
+    if (!data.isEmpty()) {
+      throw Refusal.withNoGap(
+          "A run has begun to replace %s in %s. Run it again, or delete them first."
+              .formatted(Change.describe(data), folder));
+    }
   }
 
   void discardLooseDrafts() throws IOException {

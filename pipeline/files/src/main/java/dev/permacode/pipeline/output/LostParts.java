@@ -40,7 +40,10 @@ final class LostParts {
   static int forget(Location path, @Nullable String id, LogWriter writer) throws IOException {
     Location gone = path.real();
     Location parent = gone.parent();
-    if (path.status() != null || parent == null) {
+    boolean isGone =
+        path.status() == null
+            || (path.isFolder() && new OutputFolder(path).head().state().wasForgotten());
+    if (!isGone || parent == null) {
       return 0;
     }
     Map<String, List<Placed>> loads = new TreeMap<>();

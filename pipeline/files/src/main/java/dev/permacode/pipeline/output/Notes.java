@@ -1,20 +1,27 @@
 package dev.permacode.pipeline.output;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** One run's notes, which keep readers out of its folders until it, or its retry, has finished. */
 final class Notes {
@@ -25,17 +32,32 @@ final class Notes {
   private final Queue<Placed> written = new ConcurrentLinkedQueue<>();
   private final AtomicInteger serials = new AtomicInteger(Note.FIRST);
 
-  /**
-   * The runs that were in each folder at this one's first look. A later run may have more files.
-   */
-  private final Map<OutputFolder, Set<String>> earlierRuns = new ConcurrentHashMap<>();
+  private final int parts;
+
+  /** Of a run that sums up, or else 0. */
+  final long startedMicros;
+
+  /** The runs that were in DIR before this one. A later run may have more files. */
+  private final Set<String> earlierRuns;
+
+  private final Map<Note, Optional<Note.Work>> works = new ConcurrentHashMap<>();
+  private Note.@Nullable Work listing;
 
   /** Writes the first one. */
-  Notes(OutputFolder top, Note first, List<Note> found) throws IOException {
+  Notes(OutputFolder top, Note first, int parts, long startedMicros, List<Note> found)
+      throws IOException {
     this.top = top;
     this.first = first;
-    earlierRuns.put(top, runsOf(found));
-    write(top, first, Audience.EVERYONE);
+    this.parts = parts;
+    this.startedMicros = startedMicros;
+    earlierRuns = runsOf(found);
+    top.make(Audience.EVERYONE);
+    written.add(new Placed(top, first));
+    if (parts == 1 && startedMicros == 0) {
+      top.write(first);
+    } else {
+      top.write(first, new Note.Work(parts, startedMicros, "", List.of()), Audience.EVERYONE);
+    }
   }
 
   static Set<String> runsOf(List<Note> notes) {
@@ -51,9 +73,36 @@ final class Notes {
     write(folder, first.at(depth, serials.incrementAndGet()), audience);
   }
 
-  /** From here on, a retry that has fewer files can't stand in for this run. */
-  void writeCommitting(int files, Audience audience) throws IOException {
-    write(top, first.at(0, serials.incrementAndGet(), files), audience);
+  /** From here on, a run of quite other inputs can't stand in for this one. */
+  void writeListed(String paths, List<String> names) throws IOException {
+    listing =
+        new Note.Work(
+            parts, startedMicros, paths, names.stream().map(name -> Job.digestOf(name)).toList());
+    Note note = first.at(0, Note.LISTED);
+    written.add(new Placed(top, note));
+    top.write(note, listing, Audience.EVERYONE);
+  }
+
+  /** From here on, a run that lacks one of these files can't. */
+  void writeCommitting(List<String> names, Audience audience) throws IOException {
+    Note note = first.at(0, serials.incrementAndGet(), names.size());
+    written.add(new Placed(top, note));
+    top.write(note, new Note.Work(parts, startedMicros, "", names), audience);
+  }
+
+  /**
+   * For a run that was refused. Leaves only a note that stops readers until its id has been run at
+   * that revision, and returns its file.
+   */
+  Location leaveGap(Revision revision, LogWriter writer) throws IOException {
+    Note gap =
+        Note.first(first.command(), revision, first.part(), first.run(), first.madeFolders());
+    top.write(gap);
+    top.write(gap.at(0, Note.FAILED));
+    written.remove(new Placed(top, gap));
+    var _ = withdraw(writer);
+    writer.flush(top, OutputFolder::flushNotes);
+    return top.fileOf(gap);
   }
 
   private void write(OutputFolder folder, Note note, Audience audience) throws IOException {
@@ -62,19 +111,57 @@ final class Notes {
     folder.write(note);
   }
 
+  Optional<Note.Work> workOf(Note inTop) throws IOException {
+    Optional<Note.Work> work = works.get(inTop);
+    if (work == null) {
+      work = Optional.ofNullable(top.workOf(inTop));
+      works.put(inTop, work);
+    }
+    return work;
+  }
+
+  Optional<Note.Work> listing() {
+    return Optional.ofNullable(listing);
+  }
+
+  /** Whether that run, which has published, is known to have begun after this one. */
+  boolean isLater(String run) throws IOException {
+    List<Note> now = top.notes();
+    return !earlierRuns.contains(run) && (runsOf(now).contains(run) || !now.contains(first));
+  }
+
   /** Of the notes in a folder, those whose runs this one makes good by finishing. */
-  List<Note> endedAmong(List<Note> found, OutputFolder folder, int depth, boolean appends) {
-    Set<String> earlier = earlierRuns.computeIfAbsent(folder, _ -> runsOf(found));
-    Note own = first.at(depth, Note.FIRST);
-    return found.stream()
-        .filter(
-            note ->
-                note.revision() < own.revision()
-                    ? !appends || note.idDigest().equals(own.idDigest())
-                    : note.isLike(own)
-                        && !note.run().equals(own.run())
-                        && earlier.contains(note.run()))
-        .toList();
+  List<Note> endedAmong(List<Note> found, int depth, boolean appends) throws IOException {
+    List<Note> tries =
+        found.stream()
+            .filter(note -> note.revision() == first.revision() && note.depth() == depth)
+            .filter(note -> note.idDigest().equals(first.idDigest()))
+            .filter(note -> !note.run().equals(first.run()))
+            .toList();
+    List<Note> inTop = depth == 0 || tries.isEmpty() ? found : top.notes();
+    Map<String, List<Note>> byRun = inTop.stream().collect(groupingBy(Note::run));
+    List<Note> ended = new ArrayList<>();
+    for (Note note : tries) {
+      List<Note> ofRun = byRun.get(note.run());
+      // With none in DIR, it was made good while it still lived.
+      if (ofRun == null || (earlierRuns.contains(note.run()) && !isAnotherPart(ofRun))) {
+        ended.add(note);
+      }
+    }
+    found.stream()
+        .filter(note -> note.revision() < first.revision())
+        .filter(note -> !appends || note.idDigest().equals(first.idDigest()))
+        .forEach(ended::add);
+    return ended;
+  }
+
+  /** Of as many parts. With another number of them, no part has the work of any one before. */
+  private boolean isAnotherPart(List<Note> ofRun) throws IOException {
+    Note note =
+        ofRun.stream().filter(it -> it.serial() == Note.FIRST).findAny().orElse(ofRun.getFirst());
+    return note.part() != first.part()
+        && note.part() < parts
+        && workOf(note).map(work -> work.parts() == parts).orElse(true);
   }
 
   /** Deletes them, DIR's last. Returns the folders that they were in. */
@@ -90,12 +177,18 @@ final class Notes {
     return folders;
   }
 
+  boolean areWithdrawn() {
+    return written.isEmpty();
+  }
+
   /** Says that the run has given up, unless it has withdrawn its notes. */
   void markFailed() throws IOException {
     Map<OutputFolder, Note> latest = new LinkedHashMap<>();
     written.forEach(each -> latest.put(each.folder, each.note));
     for (var note : latest.entrySet()) {
-      note.getKey().write(first.at(note.getValue().depth(), Note.FAILED));
+      Note failed = first.at(note.getValue().depth(), Note.FAILED);
+      written.add(new Placed(note.getKey(), failed));
+      note.getKey().write(failed);
     }
   }
 }

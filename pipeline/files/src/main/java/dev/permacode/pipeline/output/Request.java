@@ -30,6 +30,15 @@ public record Request(String command, Revision revision, Part part, Set<Option> 
     return Job.sumsUp(command);
   }
 
+  boolean forgets() {
+    return command.equals(Forgetting.COMMAND);
+  }
+
+  /** Whether it replaces lower revisions in all folders below DIR. */
+  boolean restatesAll() {
+    return !has(Option.APPEND) && !sumsUp() && revision.number() > 1;
+  }
+
   Request at(long number) {
     return new Request(command, new Revision(revision.id(), number), part, options);
   }

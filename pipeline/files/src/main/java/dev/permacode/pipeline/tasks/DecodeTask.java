@@ -18,6 +18,7 @@ import dev.permacode.pipeline.counts.BitmapTables;
 import dev.permacode.pipeline.counts.GroupKeys;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
+import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.counts.TableGrouping;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -146,6 +148,9 @@ public record DecodeTask(
     audience.pieces().forEach(piece -> Decoding.checkWithin(snapshot, piece, "the tables"));
     // A retry is a run that asks the same of the same files.
     List<String> request = new ArrayList<>(List.of(question.toString()));
+    if (merging.synonyms() != Synonyms.UNSAID || !merging.byColumn().isEmpty()) {
+      request.add(merging.synonyms() + " " + new TreeMap<>(merging.byColumn()));
+    }
     tables.files().forEach(file -> request.add(Long.toString(file.source().fingerprint())));
     var made = new Plan.Fingerprint(inputs.files().getFirst(), null, Layout.WHOLE_TABLE, request);
     var file =

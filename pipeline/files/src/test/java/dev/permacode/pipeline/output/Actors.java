@@ -108,6 +108,12 @@ final class Actors implements Scheduler {
       asleepUntil = Long.MAX_VALUE;
     }
 
+    private void mayFail() throws IOException {
+      if (isMortal && failRate > 0 && random.nextDouble() < failRate) {
+        throw new IOException("The store is busy");
+      }
+    }
+
     private void beforeRequest() {
       if (!isKilled && isMortal && random.nextDouble() < killRate) {
         isKilled = true;
@@ -130,6 +136,10 @@ final class Actors implements Scheduler {
   long time;
   double killRate;
   double pauseRate;
+
+  /** Of writers' requests, which may have taken effect all the same. */
+  double failRate;
+
   Watcher watcher = (_, _) -> {};
   Fault fault = (_, _, _) -> {};
 
@@ -215,6 +225,7 @@ final class Actors implements Scheduler {
       if (actor != null) {
         actor.beforeRequest();
         actors.fault.before(method.getName(), inner, arguments);
+        actor.mayFail();
       }
       Object result;
       try {
@@ -224,6 +235,7 @@ final class Actors implements Scheduler {
       }
       if (actor != null) {
         actors.watcher.saw(method.getName(), inner);
+        actor.mayFail();
       }
       return result instanceof List<?> list ? list.stream().map(this::wrap).toList() : wrap(result);
     }

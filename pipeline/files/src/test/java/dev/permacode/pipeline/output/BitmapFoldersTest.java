@@ -252,7 +252,7 @@ final class BitmapFoldersTest {
         entry, text.replace("\"" + list + "\":[]", "\"%s\":[\"%s\"]".formatted(list, outside)));
     // With its last draft there, the entry is yet to be carried out.
     Files.createFile(
-        folder.resolve("out/_permacode/drafts/" + text.replaceAll(".*\"(_\\w+)\"}}", "$1")));
+        folder.resolve("out/_permacode/drafts/" + text.replaceAll(".*\"(_\\w+)\"}.*", "$1")));
     assertThatThrownBy(() -> bitmap("out", "in.csv")).hasMessageContaining("damaged");
     assertThat(Path.of(outside)).exists();
   }

@@ -42,6 +42,7 @@ final class Lake {
     /** When it had left its first note. */
     long began = -1;
 
+    boolean hasSurveyed;
     boolean hasCommitted;
 
     /** Whether it has begun to delete notes, as it does once it is done or has been refused. */
@@ -90,6 +91,13 @@ final class Lake {
   private void saw(String method, Location target) {
     if (method.equals("delete") && Note.parse(target.name()) != null && CURRENT.get() != null) {
       CURRENT.get().isLeaving = true;
+    } else if (method.equals("create") && target.name().startsWith("_forget_")) {
+      Note note = Note.parse(target.name());
+      LoadLine emptying =
+          LoadLine.of("--append --id %s --revision %d".formatted(note.label(), note.revision()));
+      if (!begun.contains(emptying)) {
+        begun.add(emptying);
+      }
     } else if (method.matches("delete|publish") && target.name().endsWith(".txt")) {
       assertThatCode(afterChange::run).doesNotThrowAnyException();
     }
@@ -130,7 +138,11 @@ final class Lake {
       }
       List<Row> rows = line.rowsOf(run.part);
       int author = begun.indexOf(line);
+      if (!line.isBitmap() && !rows.isEmpty()) {
+        outlet.checkApart(line.inputs(run.part));
+      }
       try (Output output = outlet.open(line.plan(run.part), new SpareCores(actors, 0))) {
+        run.hasSurveyed = true;
         output.write(
             output.commit(() -> commit(run)),
             (file, to) -> {
@@ -142,6 +154,8 @@ final class Lake {
     } catch (PermacodeException e) {
       assertThat(e.kind()).as(e.getMessage()).isNotEqualTo(PermacodeException.Kind.DAMAGED);
       run.error = e.getMessage();
+    } catch (IOException e) {
+      run.error = e.toString();
     }
     afterChange.run();
   }
@@ -160,6 +174,17 @@ final class Lake {
     }
     run.hasCommitted = true;
     return LoadLine.MARK;
+  }
+
+  /** As a user or a bucket's rule does, at one moment. Returns whether there was anything. */
+  boolean delete(String path) throws IOException {
+    boolean wasThere = root.resolve(path).status() != null;
+    for (String name :
+        root.resolve(path).isFolder() ? root.resolve(path).names() : Set.<String>of()) {
+      var _ = delete(path + "/" + name);
+    }
+    root.resolve(path).delete();
+    return wasThere;
   }
 
   /** The lines of which every part has exited with 0. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.client.Mark;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
  *
  * @param out such as {@code out} or {@code out/eu}
  * @param revision that a bitmap's run has taken, or 0 before it has begun
+ * @param from the folder of its inputs
  */
 record LoadLine(
     String out,
@@ -33,7 +36,8 @@ record LoadLine(
     long revision,
     boolean appends,
     boolean overwrites,
-    boolean isBitmap,
+    String command,
+    String from,
     int parts,
     SortedSet<Row> rows) {
   static final String IDENTITY = "0123456789abcdef";
@@ -75,13 +79,15 @@ record LoadLine(
         Long.parseLong(option.apply("--revision", "1")),
         words.contains("--append"),
         words.contains("--overwrite"),
-        false,
+        option.apply("--command", "load"),
+        option.apply("--from", "in"),
         Integer.parseInt(option.apply("--parts", "1")),
         rows);
   }
 
   LoadLine with(long newRevision, int newParts, SortedSet<Row> newRows) {
-    return new LoadLine(out, id, newRevision, appends, overwrites, isBitmap, newParts, newRows);
+    return new LoadLine(
+        out, id, newRevision, appends, overwrites, command, from, newParts, newRows);
   }
 
   static boolean isUnder(String folder, String top) {
@@ -104,8 +110,26 @@ record LoadLine(
     return new Request(command(), new Revision(id, revision), new Part(part, parts), options);
   }
 
-  private String command() {
-    return isBitmap ? "bitmap" : "load";
+  boolean isBitmap() {
+    return command.equals("bitmap");
+  }
+
+  private String nameOf(Row row) {
+    return (row.folder + "/").substring(out.length() + 1)
+        + row.name
+        + (row.name.contains(".") ? "" : ".txt");
+  }
+
+  private Location land(int part) throws IOException {
+    Location landing = new ObjectStore().at("/" + from);
+    for (Row row : rowsOf(part)) {
+      var _ = landing.resolve(nameOf(row)).create(Audience.EVERYONE, row.bytes.getBytes(UTF_8));
+    }
+    return landing;
+  }
+
+  Inputs inputs(int part) throws IOException {
+    return Inputs.ofCodes(Selection.of(land(part)));
   }
 
   List<Row> rowsOf(int part) {
@@ -117,12 +141,11 @@ record LoadLine(
   }
 
   Plan plan(int part) throws IOException {
-    ObjectStore landing = new ObjectStore();
+    Location landing = land(part);
     List<Plan.File> files = new ArrayList<>();
     for (Row row : rowsOf(part)) {
-      String name = (row.folder + "/").substring(out.length() + 1) + row.name + ".txt";
-      Location input = landing.at("/in/" + name);
-      var _ = input.create(Audience.EVERYONE, row.bytes.getBytes(UTF_8));
+      String name = nameOf(row);
+      Location input = landing.resolve(name);
       InputFile file = new InputFile(name, new Source(input, name), input, null);
       files.add(new Plan.File(name, List.of(file), Plan.NewColumns.NONE));
     }
@@ -131,7 +154,8 @@ record LoadLine(
             command(),
             "d",
             IDENTITY,
-            new Revision(id, revision).loadId(),
+            // Each try at such a load has a random id.
+            id.isEmpty() && parts > 1 ? from : new Revision(id, revision).loadId(),
             part,
             parts,
             Optional.empty(),

@@ -1,5 +1,7 @@
 package dev.permacode.pipeline.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
@@ -20,12 +22,18 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 
 /** Objects under keys, as in S3: no folders, renames or locks, and uploads that nobody can see. */
 final class ObjectStore {
   final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   final Map<String, byte[]> uploads = new ConcurrentHashMap<>();
+
+  /** What an object's text becomes, given its key, once it has been read back. */
+  BinaryOperator<String> garbling;
+
+  private final Map<String, Thread> unread = new ConcurrentHashMap<>();
 
   /** Tells apart two writes of the same bytes, as a time of change does. */
   private final Map<byte[], Integer> serials = Collections.synchronizedMap(new IdentityHashMap<>());
@@ -104,6 +112,9 @@ final class ObjectStore {
       if (bytes == null) {
         throw new NoSuchFileException(key);
       }
+      if (store.garbling != null && !store.unread.remove(key, Thread.currentThread())) {
+        bytes = store.garbling.apply(key, new String(bytes, UTF_8)).getBytes(UTF_8);
+      }
       return new SeekableInMemoryByteChannel(bytes);
     }
 
@@ -120,6 +131,7 @@ final class ObjectStore {
 
     @Override
     public boolean create(Audience audience, byte[] bytes) throws IOException {
+      store.unread.putIfAbsent(key, Thread.currentThread());
       return store.objects.putIfAbsent(key, bytes) == null;
     }
 
@@ -146,12 +158,13 @@ final class ObjectStore {
 
     @Override
     public void discard() throws IOException {
-      store.uploads.remove(key);
       delete();
     }
 
     @Override
     public void delete() throws IOException {
+      // An upload can't be completed without its ticket.
+      store.uploads.remove(key);
       store.objects.remove(key);
     }
 

@@ -21,9 +21,12 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Random command lines overlap, stall, die and are retried, while readers look on. The real writer
@@ -33,11 +36,14 @@ import org.junit.jupiter.api.io.TempDir;
 final class OverlappingRunsTest {
   private static final int SEEDS = Integer.getInteger("outputs.seeds", 300);
   private static final int FIRST = Integer.getInteger("outputs.first", 0);
-  private static final String PROMISES = "KEPT|GONE|UNMIXED|SERIAL|MISSED|MENDS";
+  private static final String PROMISES = "KEPT|GONE|UNMIXED|SERIAL|MISSED|MENDS|FORGOTTEN";
 
   private int reads;
   private int refusals;
   private int successes;
+
+  /** Null unless the store fails too, and users delete and forget. */
+  private ObjectStore unreliable;
 
   @Test
   void inAnObjectStore() {
@@ -46,6 +52,41 @@ final class OverlappingRunsTest {
     }
     // Writers or readers that always refused would keep every promise.
     assertThat(List.of(reads, refusals, successes)).allMatch(count -> count > SEEDS);
+  }
+
+  @Test
+  void whileTheStoreFailsAndUsersDeleteAndForget() {
+    tryUnreliably(SEEDS, _ -> {});
+    assertThat(List.of(reads, refusals, successes)).allMatch(count -> count > SEEDS / 2);
+  }
+
+  /** Each takes from the writer the evidence for one of its rules. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "/open/ | \"names\":\\[.*] | \"names\":[]",
+        "/out/_permacode/log/ | \"floor\":\\d+ | \"floor\":1"
+      })
+  void aRecordThatForgetsIsFoundOut(String place, String field, String emptied) {
+    assertThatThrownBy(
+            () ->
+                tryUnreliably(
+                    3_000,
+                    store ->
+                        store.garbling =
+                            (key, text) ->
+                                key.contains(place) ? text.replaceAll(field, emptied) : text))
+        .hasMessageFindingMatch(PROMISES);
+  }
+
+  private void tryUnreliably(int seeds, Consumer<ObjectStore> plant) {
+    for (int seed = FIRST; seed < FIRST + seeds; seed++) {
+      unreliable = new ObjectStore();
+      Lake lake = new Lake(unreliable.at("/lake"), seed);
+      plant.accept(unreliable);
+      trial(lake, seed);
+    }
   }
 
   @Test
@@ -192,7 +233,7 @@ final class OverlappingRunsTest {
   }
 
   /** Turns pass between virtual threads without the kernel, which is slow on a busy machine. */
-  private static void onVirtualThread(Actors.Body body) {
+  static void onVirtualThread(Actors.Body body) {
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
@@ -219,6 +260,7 @@ final class OverlappingRunsTest {
     actors.killRate = any(random, 0.0, 0.002, 0.008);
     actors.pauseRate = any(random, 0.0, 0.005, 0.02);
     lake.outageRate = any(random, 0.0, 0.15);
+    actors.failRate = unreliable == null ? 0 : any(random, 0.0, 0.001, 0.004);
     List<LoadLine> lines = new ArrayList<>();
     for (int left = 3 + random.nextInt(8); left > 0; left--) {
       if (lines.isEmpty() || (!isLone && lines.size() < 5 && random.nextDouble() < 0.55)) {
@@ -235,16 +277,20 @@ final class OverlappingRunsTest {
         String top = random.nextBoolean() ? "out" : any(random, folders);
         var _ = actors.start(false, () -> promises.read(top));
       }
+      if (unreliable != null) {
+        disturb(lake, promises, !isLone && !bitmaps);
+      }
       if (forgets && !lake.records("open").isEmpty()) {
         promises.hasForgotten = true;
         Location note = any(random, lake.records("open"));
-        var _ = actors.start(true, () -> forget(actors, note));
+        var _ = actors.start(true, () -> forget(() -> new Forgetting(actors).run(note)));
       }
     }
     actors.finish();
     var _ = promises.read("out");
     successes += (int) lake.runs.stream().filter(Lake.Run::succeeded).count();
     actors.killRate = 0;
+    actors.failRate = 0;
     actors.pauseRate = 0;
     lake.outageRate = 0;
     LoadLine last =
@@ -258,16 +304,38 @@ final class OverlappingRunsTest {
     refusals += promises.refusals;
   }
 
-  private static void forget(Actors actors, Location note) throws IOException {
+  private void disturb(Lake lake, Promises promises, boolean mayForget) throws IOException {
+    Actors actors = lake.actors;
+    int choice = actors.random.nextInt(12);
+    if (choice < 3) {
+      unreliable.uploads.clear();
+    } else if (choice == 3 && mayForget) {
+      String id = any(actors.random, "h1", "h2");
+      promises.hasForgotten = true;
+      var _ = actors.start(true, () -> forget(() -> new Forgetting(actors).id(lake.at("out"), id)));
+    } else if (choice == 4
+        && mayForget
+        && lake.at("out/_permacode").isFolder()
+        && lake.delete("out/eu")) {
+      promises.hasForgotten = true;
+      promises.deleted.add("out/eu");
+      assertThat(new Forgetting(actors).deleted(lake.at("out/eu"))).as("FORGOTTEN").isOne();
+    }
+  }
+
+  private static void forget(Actors.Body command) throws Exception {
     try {
-      var _ = new Forgetting(actors).run(note);
-    } catch (PermacodeException refused) {
-      assertThat(refused).hasMessageContaining("has begun to publish");
+      command.run();
+    } catch (PermacodeException | IOException refused) {
+      assertThat(refused)
+          .hasMessageFindingMatch(
+              "has begun to|still has files|is busy|Run this again|Another run|--revision|^/lake/out/eu/_|can't be written");
     }
   }
 
   private static LoadLine bitmap(Random random) {
-    return new LoadLine("out", "", 0, false, true, true, 1, export(random, List.of("out"), "out"));
+    return new LoadLine(
+        "out", "", 0, false, true, "bitmap", "in", 1, export(random, List.of("out"), "out"));
   }
 
   /** A new export, a late file, another hour or a restatement. Revisions are often misused. */
@@ -279,11 +347,12 @@ final class OverlappingRunsTest {
     boolean appends = random.nextDouble() < appending;
     String id = appends ? any(random, "h1", "h2") : any(random, "", "", "h1");
     LoadLine line =
-        new LoadLine(out, id, any(random, 1L, top, top, top + 1), appends, true, false, 1, rows);
+        new LoadLine(
+            out, id, any(random, 1L, top, top, top + 1), appends, true, "load", "in", 1, rows);
     if (appending == 0) {
       // Only defaults, and inputs that grow: the runs that are most like each other.
       lines.forEach(earlier -> addAll(rows, earlier.rows(), out));
-      line = new LoadLine(out, "", 1, false, true, false, 1, rows);
+      line = new LoadLine(out, "", 1, false, true, "load", "in", 1, rows);
     } else if (!lines.isEmpty() && random.nextBoolean()) {
       LoadLine earlier = any(random, lines);
       SortedSet<Row> others = export(random, folders, earlier.out());

@@ -25,6 +25,9 @@ final class Promises {
   /** Once a user has given up a run, readers need not miss it. */
   boolean hasForgotten;
 
+  /** The partitions that a user has deleted and forgotten, whose rows readers need not have. */
+  final Set<String> deleted = new HashSet<>();
+
   int reads;
   int refusals;
 
@@ -42,17 +45,27 @@ final class Promises {
   private void checkPlainFiles() throws IOException {
     List<Written> files = lake.plainFiles();
     Set<Row> rows = files.stream().map(Written::row).collect(toSet());
+    for (Written file : files) {
+      require(
+          !deleted.contains(file.row().folder()) || file.by().revision() > 1,
+          "FORGOTTEN: no run brings back a forgotten partition at its first revision",
+          file);
+    }
     for (LoadLine line : lake.confirmed()) {
       for (Written file : files) {
         require(
-            !outranks(line, file) || !isUnder(line.out(), file.by().out()),
+            !outranks(line, file)
+                || (line.appends() && !isUnder(line.out(), file.by().out()))
+                || deleted.contains(file.row().folder()),
             "GONE: after exit 0, no file that the run outranks is seen",
             file);
       }
       // Bitmaps reuse names, so a stalled deletion can take one. Checked readers then refuse.
       for (Row row : line.isBitmap() ? Set.<Row>of() : line.rows()) {
         require(
-            rows.contains(row) || lake.begun.stream().anyMatch(other -> mayTake(other, line, row)),
+            rows.contains(row)
+                || deleted.contains(row.folder())
+                || lake.begun.stream().anyMatch(other -> mayTake(other, line, row)),
             "KEPT: after exit 0, the run's files stay until a higher revision begins",
             row);
       }
@@ -83,7 +96,8 @@ final class Promises {
   List<Row> read(String top) {
     Set<LoadLine> confirmed = lake.confirmed();
     List<Run> owed =
-        lake.runs.stream().filter(run -> run.began >= 0 && isUnder(run.line.out(), top)).toList();
+        lake.runs.stream().filter(run -> run.began >= 0 && isAwaitedIn(run, top)).toList();
+    List<Run> committed = owed.stream().filter(run -> run.hasCommitted).toList();
     List<Row> rows;
     try {
       rows = lake.read(top);
@@ -93,31 +107,53 @@ final class Promises {
       return null;
     }
     require(
-        isSerial(rows, top, confirmed),
+        isSerial(rows.stream().filter(row -> counts(row, top)).toList(), top, confirmed),
         "SERIAL: a read shows whole commands in some order, with all that had exited 0",
         top + " has " + rows);
     for (Run run : owed) {
       require(
-          hasForgotten || run.isLeaving || isMadeGood(run),
+          hasForgotten || run.isLeaving || isMadeGood(run, committed.contains(run), top),
           "MISSED: a read is refused until a run that failed is made good",
           run);
     }
     return rows;
   }
 
-  private boolean isMadeGood(Run failed) {
+  private boolean counts(Row row, String top) {
+    return isUnder(row.folder(), top) && !deleted.contains(row.folder());
+  }
+
+  private boolean isAwaitedIn(Run run, String top) {
+    return isUnder(run.line.out(), top)
+        || (run.hasSurveyed
+            && run.line.rowsOf(run.part).stream().anyMatch(row -> counts(row, top)));
+  }
+
+  private boolean isMadeGood(Run failed, boolean hadCommitted, String top) {
     LoadLine line = failed.line;
     return lake.begun.stream()
-            .anyMatch(other -> other.outranks(line.out(), line.id(), line.revision()))
+            .anyMatch(
+                other ->
+                    other.outranks(
+                        isUnder(top, line.out()) ? top : line.out(), line.id(), line.revision()))
         || lake.runs.stream()
             .anyMatch(
                 retry ->
                     retry.hasCommitted
                         && retry.isLeaving
                         && retry.began > failed.began
-                        && retry.part == failed.part
+                        && (retry.part == failed.part || retry.line.parts() != line.parts())
+                        && (!hadCommitted || hasAllNames(retry, failed))
                         && retry.line.id().equals(line.id())
                         && retry.line.revision() == line.revision());
+  }
+
+  private boolean hasAllNames(Run retry, Run failed) {
+    return failed.line.rowsOf(failed.part).stream()
+        .allMatch(
+            row ->
+                retry.line.rows().stream().anyMatch(row::isAt)
+                    || lake.begun.stream().anyMatch(other -> mayTake(other, failed.line, row)));
   }
 
   private boolean isSerial(List<Row> rows, String top, Set<LoadLine> confirmed) {
@@ -144,9 +180,18 @@ final class Promises {
     return false;
   }
 
+  /** A partition that was restated by itself doesn't stop a rerun that has no file for it. */
+  private static boolean passesOver(LoadLine line, Held file, State state) {
+    return file.revision > line.revision()
+        && !file.row.folder().equals(line.out())
+        && line.rows().stream().noneMatch(row -> row.folder().equals(file.row.folder()))
+        && state.done.stream()
+            .anyMatch(done -> done.with(done.revision(), line.parts(), line.rows()).equals(line));
+  }
+
   /** Null if the command is refused. */
-  private static State after(State state, LoadLine line, String top) {
-    List<Row> rows = line.rows().stream().filter(row -> isUnder(row.folder(), top)).toList();
+  private State after(State state, LoadLine line, String top) {
+    List<Row> rows = line.rows().stream().filter(row -> counts(row, top)).toList();
     for (LoadLine done : state.done) {
       if (done.out().equals(line.out())
           && rows.stream()
@@ -159,6 +204,7 @@ final class Promises {
     Set<Row> added = new HashSet<>(rows);
     for (Held file : files) {
       if (isUnder(file.row.folder(), line.out())
+          && !passesOver(line, file, state)
           && (!line.appends() || file.id.equals(line.id()))) {
         if (file.revision > line.revision() || !rows.contains(file.row)) {
           return null;

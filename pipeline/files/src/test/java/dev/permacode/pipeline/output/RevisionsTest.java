@@ -19,32 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rule for one command after another, and the folders that copies and deletions leave. */
-final class RevisionsTest {
-  private final ObjectStore store = new ObjectStore();
-  private final Lake lake = new Lake(store.at("/lake"), 0);
-  private final Forgetting forgetting = new Forgetting(new SystemScheduler());
-
-  private void load(String line) {
-    assertThat(lake.alone(LoadLine.of(line))).isEmpty();
-  }
-
-  private void refuse(String line, String... words) throws IOException {
-    assertThat(lake.alone(LoadLine.of(line))).contains(words);
-    assertThat(lake.records("open")).isEmpty();
-  }
-
-  private void assertHolds(String files) throws IOException {
-    assertThat(lake.read("out")).containsExactlyElementsOf(LoadLine.of(files).rows());
-  }
-
-  private void assertUnreadable(String top, String... words) {
-    assertThatThrownBy(() -> lake.read(top)).hasMessageContainingAll(words);
-  }
-
-  private void delete(String prefix) {
-    assertThat(store.objects.keySet().removeIf(key -> key.startsWith("/lake/" + prefix))).isTrue();
-  }
-
+final class RevisionsTest extends OneLake {
   @Test
   void aRevisionIsOnlyAddedTo() throws IOException {
     load("a");
@@ -76,7 +51,7 @@ final class RevisionsTest {
     load("a");
     load("b --revision 7");
     refuse("a b --revision 6 --overwrite", "at revision 7", "--revision 8");
-    refuse("c --id late --append", "--append, a new --id and --revision 7");
+    refuseAndMiss("c --id late --append", "--append, a new --id and --revision 7");
     load("c --id late --append --revision 7");
     assertHolds("b c");
   }
@@ -88,7 +63,8 @@ final class RevisionsTest {
     refuse("c --id h1 --revision 2", "b.txt", "give --append", "--overwrite");
     load("c --id h1 --revision 2 --append");
     refuse("a --id h1 --append", "at revision 2");
-    refuse("a --id h3 --append", "not used again");
+    refuseAndMiss("a --id h3 --append", "not used again");
+    forgetNotes();
     refuse("b --id h3 --append", "belongs to load h2");
     assertHolds("b c");
   }

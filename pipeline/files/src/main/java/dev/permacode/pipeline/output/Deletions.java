@@ -1,0 +1,223 @@
+package dev.permacode.pipeline.output;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.permacode.pipeline.input.FileNames;
+import dev.permacode.pipeline.manifest.LogEntry;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.ManifestName;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what a user has deleted, so that readers don't miss it and no late run brings it back.
+ */
+final class Deletions {
+  /**
+   * What has gone from one folder.
+   *
+   * @param lost the manifests that have gone with their files
+   * @param isAll whether more may have gone than is known, so that the folder's revision must end
+   */
+  private record Gone(
+      Map<ManifestName, Manifest> manifests, Set<String> files, Set<String> lost, boolean isAll) {}
+
+  private final LogWriter writer;
+
+  Deletions(LogWriter writer) {
+    this.writer = writer;
+  }
+
+  /** Of those at or below the path. Returns how many it found. */
+  int forget(Location path) throws IOException {
+    Location real = path.real();
+    Adoption.checkNoneAbove(real);
+    Set<Location> folders = new LinkedHashSet<>();
+    if (real.isFolder()) {
+      folders.add(real);
+      for (String below : Destinations.outputFoldersBelow(real)) {
+        folders.add(Destinations.folderAt(real, below).location());
+      }
+    }
+    Map<Location, Long> partitions = partitionsAtOrBelow(real, folders);
+    folders.addAll(partitions.keySet());
+    int forgotten = 0;
+    Location parent = real.parent();
+    if (!real.isFolder() && parent != null && hasHad(new OutputFolder(parent), real.name())) {
+      forgotten += forgetIn(new OutputFolder(parent), real.name(), 0);
+    }
+    for (Location folder : folders) {
+      forgotten += forgetIn(new OutputFolder(folder), null, partitions.getOrDefault(folder, 0L));
+    }
+    boolean isUnknown = forgotten == 0 && parent != null && real.status() == null;
+    return isUnknown && mayHaveBeenAnOutput(real)
+        ? forgetIn(new OutputFolder(real), null, 1)
+        : forgotten;
+  }
+
+  private static boolean hasHad(OutputFolder folder, String file) throws IOException {
+    LogEntry last = folder.head().entry();
+    return last.files().containsKey(file)
+        || last.state().hasLost(file)
+        || namesIn(folder.manifests("")).anyMatch(file::equals);
+  }
+
+  /** Nothing above a folder that was its own DIR names it. But it has others beside it. */
+  private static boolean mayHaveBeenAnOutput(Location gone) throws IOException {
+    OutputFolder parent = new OutputFolder(Objects.requireNonNull(gone.parent()));
+    return !FileNames.hasKnownEnding(gone.name())
+        && !isRecorded(gone)
+        && (parent.hasRecords() || !Destinations.outputFoldersBelow(parent.location()).isEmpty());
+  }
+
+  /** Whether a run that would write the path again meets a record of it. */
+  static boolean isRecorded(Location path) throws IOException {
+    Location parent = path.real().parent();
+    return path.status() != null
+        || (parent != null
+            && !new OutputFolder(parent).retiredAmong(Set.of(path.name())).isEmpty());
+  }
+
+  /** The folders that a DIR's manifests name, each with the highest revision of those. */
+  private static Map<Location, Long> partitionsAtOrBelow(Location path, Set<Location> inner)
+      throws IOException {
+    Set<Location> tops = new LinkedHashSet<>(inner);
+    Stream.iterate(path.parent(), Objects::nonNull, Location::parent).forEach(tops::add);
+    Map<Location, Long> partitions = new LinkedHashMap<>();
+    for (Location top : tops) {
+      OutputFolder folder = new OutputFolder(top);
+      for (ManifestName name :
+          folder.hasRecords() ? folder.manifestNames("") : List.<ManifestName>of()) {
+        for (String below : folder.read(name).revised().folders()) {
+          Location partition = Destinations.folderAt(top, below).location();
+          if (partition.equals(path) || path.nameOf(partition).isPresent()) {
+            partitions.merge(partition, name.revision(), Math::max);
+          }
+        }
+      }
+    }
+    return partitions;
+  }
+
+  /** The revision above is that of the DIR that it is a partition of, or else 0. */
+  private int forgetIn(OutputFolder folder, @Nullable String file, long revisionAbove)
+      throws IOException {
+    OutputFolder.Head first = writer.settle(folder);
+    if (first.number() == 0) {
+      Adoption.checkNotNeeded(folder);
+    }
+    Gone gone = goneFrom(folder, first, file, revisionAbove);
+    if (gone.files.isEmpty() && gone.lost.isEmpty() && !gone.isAll) {
+      return 0;
+    }
+    Audience audience = Audience.EVERYONE;
+    for (ManifestName name : gone.manifests.keySet()) {
+      audience = audience.and(folder.location().resolve(name.toString()).audience());
+    }
+    Audience readers = audience;
+    writer.change(
+        folder,
+        readers,
+        head ->
+            entryFor(
+                folder, head, goneFrom(folder, head, file, revisionAbove), revisionAbove, readers));
+    writer.discardLooseDrafts();
+    return Math.max(1, gone.files.size());
+  }
+
+  /** Of that one file, or with none, of all. */
+  private static Gone goneFrom(
+      OutputFolder folder, OutputFolder.Head head, @Nullable String file, long revisionAbove)
+      throws IOException {
+    LogEntry.State state = head.state();
+    Set<String> running = Notes.runsOf(folder.notes());
+    Map<ManifestName, Manifest> all = folder.manifests("");
+    Set<String> files =
+        Published.absent(
+            folder.location(),
+            namesIn(all).filter(name -> file == null || file.equals(name)).collect(toSet()));
+    Set<String> lost = new TreeSet<>();
+    for (var each : state.lostManifests().entrySet()) {
+      Set<String> names = each.getValue().files();
+      if (!running.contains(each.getValue().run())
+          && (file == null || names.equals(Set.of(file)))
+          && Published.absent(folder.location(), names).equals(names)) {
+        lost.add(each.getKey());
+        files.addAll(names);
+      }
+    }
+    // A partition that its run has yet to publish has no manifest either, but it has a note.
+    boolean isAll =
+        all.isEmpty()
+            ? running.isEmpty()
+                && (!lost.isEmpty() || (revisionAbove > 0 && state.floor() <= revisionAbove))
+                && Names.dataIn(folder).isEmpty()
+            : revisionAbove > 0
+                && !files.isEmpty()
+                && namesIn(all).allMatch(files::contains)
+                && awaitsAPart(folder, all.values());
+    return new Gone(all, files, lost, file == null && isAll);
+  }
+
+  /** A part that was killed may have more files for the partition. */
+  private static boolean awaitsAPart(OutputFolder folder, Collection<Manifest> manifests)
+      throws IOException {
+    for (Manifest manifest : manifests) {
+      Manifest.Revised place = manifest.revised();
+      if (manifest.job().parts() > 1
+          && Destinations.topOf(folder, Destinations.depthOf(place.below())).notes().stream()
+              .anyMatch(note -> note.idDigest().equals(place.revision().idDigest()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private LogEntry entryFor(
+      OutputFolder folder, OutputFolder.Head head, Gone gone, long revisionAbove, Audience audience)
+      throws IOException {
+    SortedMap<String, String> drafts = new TreeMap<>();
+    for (var each : gone.manifests.entrySet()) {
+      Manifest manifest = each.getValue();
+      SortedMap<String, Manifest.Entry> left = new TreeMap<>(manifest.files());
+      if (left.keySet().removeAll(gone.files)) {
+        Manifest amended = manifest.with(manifest.place(), left);
+        drafts.put(
+            each.getKey().toString(), writer.draft(folder, each.getKey(), amended, audience));
+      }
+    }
+    LogEntry.State state = head.state().withoutLost(gone.lost);
+    if (gone.isAll) {
+      long highest = Math.max(revisionAbove, Change.highestRevision(folder, head, ""));
+      state = state.raisedTo(highest + 1, Optional.empty()).withForgotten(gone.manifests.isEmpty());
+    }
+    return new LogEntry(
+        writer.run,
+        state,
+        List.copyOf(gone.files),
+        List.of(),
+        List.of(),
+        Map.of(),
+        drafts,
+        Optional.empty());
+  }
+
+  private static Stream<String> namesIn(Map<ManifestName, Manifest> manifests) {
+    return manifests.values().stream().flatMap(manifest -> manifest.files().keySet().stream());
+  }
+}

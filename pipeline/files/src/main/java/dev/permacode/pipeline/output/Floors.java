@@ -1,0 +1,72 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.pipeline.input.FileNames;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.LogEntry;
+import dev.permacode.pipeline.manifest.ManifestName;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The floors that cover a folder from above, as one survey finds them. A run reads them after its
+ * first note, and a restatement looks for notes after its entry, so one of the two sees the other.
+ */
+final class Floors {
+  record Above(Location folder, LogEntry.State state) {}
+
+  private final Map<Location, LogEntry.State> states = new ConcurrentHashMap<>();
+
+  List<Above> above(Location folder) throws IOException {
+    List<Above> found = new ArrayList<>();
+    for (Location spelling : folder.aliases()) {
+      Location inner = spelling;
+      // Neither readers nor restatements enter a hidden folder.
+      for (Location outer = inner.parent();
+          outer != null && FileNames.isPlainFolder(inner.name());
+          outer = outer.parent()) {
+        LogEntry.State state = states.get(outer);
+        if (state == null) {
+          state = stateOf(new OutputFolder(outer));
+          states.put(outer, state);
+        }
+        found.add(new Above(outer, state));
+        inner = outer;
+      }
+    }
+    return found;
+  }
+
+  private static LogEntry.State stateOf(OutputFolder folder) throws IOException {
+    try {
+      if (!folder.hasRecords()) {
+        return LogEntry.State.NEW;
+      }
+    } catch (AccessDeniedException notThisUsers) {
+      // A bucket's policy may allow a prefix, and nothing above it.
+      return LogEntry.State.NEW;
+    }
+    LogEntry.State state = folder.head().state();
+    return state.floor() > 1 && isSummedUp(folder) ? LogEntry.State.NEW : state;
+  }
+
+  /** The floors of {@code bitmap} and {@code export} rise at each run, and cover nothing else. */
+  static boolean isSummedUp(OutputFolder folder) throws IOException {
+    // While one run replaces another, there may be only its note to tell.
+    boolean hasNote = folder.notes().stream().anyMatch(note -> Job.sumsUp(note.command()));
+    for (ManifestName name : folder.manifestNames("")) {
+      try {
+        return Job.sumsUp(folder.read(name).job().command());
+      } catch (NoSuchFileException replaced) {
+        // Any other tells the same.
+      }
+    }
+    return hasNote;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.permacode.pipeline.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Hours that shared a folder before there were revisions. */
+final class AdoptionTest extends OneLake {
+  private static final String RANDOM = new UUID(1, 1).toString();
+
+  private void earlierManifest(String id, String fields) {
+    String text =
+        """
+        {"format":1,"version":1,"code_columns":[],%s,
+         "job":{"command":"load","dictionary":"d","dictionary_identity":"%s","id":"%s","part":0,"parts":1}}
+        """
+            .formatted(fields, LoadLine.IDENTITY, id);
+    store.objects.put("/lake/out/_permacode-" + id + ".json", text.getBytes(UTF_8));
+  }
+
+  private void earlierLoad(String id, String file) {
+    earlierManifest(id, "\"files\":{\"%s.txt\":5}".formatted(file));
+    store.objects.put("/lake/out/" + file + ".txt", "x 000".getBytes(UTF_8));
+  }
+
+  private void adopt() throws IOException {
+    assertThat(Adoption.adopt(lake.at("out")).folders()).isOne();
+  }
+
+  @Test
+  void aRestatedHourStaysOutAndNewHoursNeedNoRevision() throws IOException {
+    earlierManifest("h1", "\"files\":{},\"replaced_by\":\"load fixed into d\"");
+    earlierLoad("fixed", "a");
+    earlierLoad("h2", "b");
+    adopt();
+    load("c --id h3 --append");
+    refuse("z --id h1 --append", "at revision 2");
+    refuse("a=y --id h1 --append --revision 2", "belongs to load fixed");
+    assertHolds("a b c");
+  }
+
+  @Test
+  void anHourThatHadNoIdIsRestatedUnderTheOneThatTheRefusalGives() throws IOException {
+    earlierLoad(RANDOM, "a");
+    earlierLoad(new UUID(2, 2).toString(), "b");
+    adopt();
+    String refusal = lake.alone(LoadLine.of("a=y --id h1 --append --revision 2"));
+    assertThat(refusal).contains("a.txt belongs to");
+    forgetNotes();
+    load("a=y --append --revision 2 " + refusal.replaceAll(".*(--id \\w+).*", "$1"));
+    assertHolds("a=y b");
+  }
+
+  @Test
+  void anIdThatLooksRandomStillHasItsFiles() throws IOException {
+    earlierLoad(RANDOM, "a");
+    adopt();
+    load("b --append --revision 2 --id " + RANDOM);
+    assertHolds("b");
+  }
+
+  @Test
+  void aForgottenPartitionIsNotFilledAgainBeforeItsFolderIsAdopted() throws IOException {
+    earlierManifest(
+        "h1",
+        """
+        "files":{},"removed_by":"forget",
+        "withdrawn":{"eu/a.txt":{"path":"","bytes":1,"whole":true,"fingerprint":""}}""");
+    refuse("a --out out/eu", "permacode adopt /lake/out");
+    assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
+    refuse("a --out out/eu", "at revision 2");
+  }
+
+  @Test
+  void aSecondTryFinishesAPartitionBeforeItDeletesTheEarlierManifest() throws IOException {
+    earlierLoad("h1", "eu/a");
+    byte[] earlier = store.objects.get("/lake/out/_permacode-h1.json");
+    assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
+    // What a kill after the partition's entry leaves, once the drafts have expired.
+    delete("out/_permacode");
+    delete("out/eu/_permacode-");
+    store.objects.put("/lake/out/_permacode-h1.json", earlier);
+    assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
+    load("b --id h2 --append");
+    assertHolds("b eu/a");
+  }
+
+  @Test
+  void anExportReplacesAnAdoptedOne() throws IOException {
+    earlierLoad("nightly", "a");
+    store.objects.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace("load", "export").getBytes(UTF_8));
+    adopt();
+    load("a=y --command export");
+    assertHolds("a=y");
+  }
+}

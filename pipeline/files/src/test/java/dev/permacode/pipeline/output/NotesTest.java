@@ -1,0 +1,94 @@
+package dev.permacode.pipeline.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.PermacodeException;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a run that does an unfinished run's work ends its notes, and that run ends them all. */
+final class NotesTest extends OneLake {
+  @Test
+  void anOlderRunLeavesTheNotesOfANewerOneThatFailed() throws IOException {
+    load("eu/a us/b");
+    Lake.Run older = stallAfter("eu/a us/b", "create .*/open/.*");
+    failAtCommit("eu/a us/b us/c");
+    assertThat(finish(older)).isEmpty();
+    assertUnreadable("out/us", "failed");
+    load("eu/a us/b us/c");
+    assertHolds("eu/a us/b us/c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"y z", "a z", "y z --command encode"})
+  void otherFilesDoNotStandInForARunThatCameToCommit(String other) throws IOException {
+    failAtCommit("a b");
+    assertThat(lake.alone(LoadLine.of(other))).contains("b.txt", "permacode forget");
+    assertUnreadable("out", "failed");
+    load("a b late");
+    assertThat(lake.read("out")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "z", "a --from mended", "a b --command encode"})
+  void beforeThatARerunMayLeaveAFileOutButQuiteOtherInputsAreRefused(String rerun)
+      throws IOException {
+    stallAfter("a b", "names .*/log").actor.kill();
+    assertThat(lake.alone(LoadLine.of("z --from late"))).contains("other inputs");
+    assertThat(lake.alone(LoadLine.of("a --command encode"))).contains("did not finish");
+    load(rerun);
+    assertHolds(rerun);
+  }
+
+  @Test
+  void aPartsRetryEndsItsNotesInAnotherPartsPartition() {
+    LoadLine line = LoadLine.of("eu/a us/b --id h --parts 2");
+    atEveryStep(
+        requests -> {
+          Lake.Run first = stallAfter("eu/a us/b --id h --parts 2", "create .*/eu/.*/open/.*");
+          Actors.Actor second = lake.start(line, 1).actor;
+          boolean lives = second.stepThroughSleeps(requests);
+          second.kill();
+          boolean hasFinished = finish(first).isEmpty();
+          assertThat(hasFinished ? finish(lake.start(line, 1)) : lake.alone(line)).isEmpty();
+          assertHolds("eu/a us/b");
+          return lives;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRetryWithFewerPartsEndsTheNotesOfAll(int parts) throws IOException {
+    for (Lake.Run part : lake.start(LoadLine.of("a b --id h --parts 3"))) {
+      stallAfter(part.actor, "create .*/open/.*");
+      part.actor.kill();
+    }
+    load("a b --id h --parts " + parts);
+    assertHolds("a b");
+  }
+
+  @Test
+  void aFailureWhileTheFolderIsJudgedIsNoRefusal() {
+    load("a");
+    lake.actors.fault =
+        (method, target, _) -> {
+          if (method.equals("open") && target.name().endsWith(".json")) {
+            lake.actors.fault = (_, _, _) -> {};
+            throw PermacodeException.invalid("It can't be read.");
+          }
+        };
+    assertThat(lake.alone(LoadLine.of("a late"))).contains("can't be read");
+    assertUnreadable("out", "failed");
+  }
+
+  @Test
+  void aFailedReplayStopsReadersOnlyIfItHadALateFile() throws IOException {
+    load("a eu/b");
+    failAtCommit("a eu/b");
+    assertHolds("a eu/b");
+    failAtCommit("a eu/b eu/c");
+    assertUnreadable("out", "failed");
+  }
+}

@@ -30,8 +30,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,10 @@ public final class Load implements AutoCloseable {
   private boolean withdrawn;
   private @Nullable RowTally sent;
   private @Nullable LoadResult result;
+  private Crew preparedCrew = Crew.NONE;
+
+  /** The contributions that the result answers for. */
+  private Set<Long> settledRuns = Set.of();
 
   Load(ShardMap shardMap, Lookups lookups, LoadOptions options, Optional<Identity> caller) {
     this.shardMap = shardMap;
@@ -137,7 +144,7 @@ public final class Load implements AutoCloseable {
    * the same id. After any other failure, this writer's strings were not committed.
    */
   public LoadResult commit() {
-    return commit(Crew.NONE);
+    return commit(preparedCrew);
   }
 
   /**
@@ -145,7 +152,7 @@ public final class Load implements AutoCloseable {
    * ended. Then {@link #commit}, which checks again, or {@link #close} for a dry run.
    */
   public Prepared prepare() {
-    return prepare(Crew.NONE);
+    return prepare(preparedCrew);
   }
 
   /**
@@ -153,11 +160,15 @@ public final class Load implements AutoCloseable {
    * {@link #commit}. Every stream must have ended.
    */
   public void sendAhead() {
-    deliver(Crew.NONE, true, tally -> tally);
+    deliver(preparedCrew, true, tally -> tally);
   }
 
-  /** Like {@link #prepare()}, with the strings of the crew's contributions too. */
+  /**
+   * Like {@link #prepare()}, with the strings of the crew's contributions too. {@link #commit()}
+   * keeps them.
+   */
   public Prepared prepare(Crew crew) {
+    preparedCrew = crew;
     Optional<LoadState.Checked> checked = deliver(crew, true);
     long invalid = Objects.requireNonNull(sent).invalid();
     if (checked.isEmpty()) {
@@ -203,6 +214,8 @@ public final class Load implements AutoCloseable {
     if (result == null) {
       deliver(crew, false);
       result = fetchCodes(crew, Objects.requireNonNull(sent));
+    } else {
+      requireInVersion(() -> settledRuns.containsAll(runsOf(crew)) || isAllIn(crew), crew);
     }
     return result;
   }
@@ -227,6 +240,10 @@ public final class Load implements AutoCloseable {
     }
     RowTally read = sent == null ? intake.tally() : sent;
     try {
+      if (sent != null && !committedBefore) {
+        // Once nothing is withheld, any heartbeat can commit the runs that it names.
+        enlist(receiptsOf(crew), sent);
+      }
       participation.withhold(withheld);
       if (sent == null) {
         sent = sendLastWave(crew, read);
@@ -258,13 +275,15 @@ public final class Load implements AutoCloseable {
     return sent;
   }
 
-  private LoadResult fetchCodes(Crew crew, RowTally tally) {
+  private void requireInVersion(BooleanSupplier hasEveryString, Crew crew) {
     LoadState.Committed committed = participation.committed().orElseThrow();
     Version version = committed.version();
     boolean complete;
+    Set<Long> runs;
     try {
       requireOwnRule(committed.values().rule().id());
-      complete = run.fetchCodes(committed) && (!wasCommittedByAnother() || isAllIn(crew));
+      complete = hasEveryString.getAsBoolean();
+      runs = runsOf(crew);
     } catch (RuntimeException | Error failure) {
       throw unfinished(failure);
     }
@@ -278,8 +297,20 @@ public final class Load implements AutoCloseable {
               + ", and this input has strings that are not in it. Load them with another id.");
     }
     if (wasCommittedByAnother()) {
-      checkShareOfRerun(crew, tally);
+      checkShareOfRerun(crew, Objects.requireNonNull(sent));
     }
+    settledRuns = runs;
+  }
+
+  private static Set<Long> runsOf(Crew crew) {
+    return receiptsOf(crew).stream().map(Receipt.Facts::run).collect(Collectors.toSet());
+  }
+
+  private LoadResult fetchCodes(Crew crew, RowTally tally) {
+    LoadState.Committed committed = participation.committed().orElseThrow();
+    Version version = committed.version();
+    requireInVersion(
+        () -> run.fetchCodes(committed) && (!wasCommittedByAnother() || isAllIn(crew)), crew);
     endPhase("codes");
     return new LoadResult(
         id(),

@@ -14,9 +14,11 @@ import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -168,6 +170,45 @@ class CrewTest {
             .isEqualTo(failAt > 1)
             .isEqualTo(users.latest().version() > before);
       }
+    }
+  }
+
+  @Test
+  void aCrewThatComesAfterAPrepareIsWaitedFor() {
+    try (Load load = users.begin(LoadOptions.defaults())) {
+      fill(load.newStream(), ids(0, 1));
+      Crew slow =
+          new Members(member(load, ids(1, 100))) {
+            @Override
+            public void deliver(List<Receipt> astray, Ticket ticket) {
+              // Long enough for a heartbeat.
+              new SystemScheduler().sleep(Duration.ofMillis(2500));
+              send(ticket);
+            }
+          };
+      load.prepare();
+
+      assertThat(load.commit(slow).size()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void aCommitKeepsTheCrewThatWasPrepared() {
+    try (Load load = users.begin(LoadOptions.defaults())) {
+      load.prepare(new Members(member(load, ids(0, 100))));
+
+      assertThat(load.commit().size()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void aRerunChecksACrewThatComesAfterAPrepare() {
+    users.load("hour", ids(0, 1));
+    try (Load load = users.begin(LoadOptions.defaults().withId("hour"))) {
+      Crew crew = new Members(member(load, ids(0, 100)));
+      load.prepare();
+
+      assertThatThrownBy(() -> load.commit(crew)).hasMessageContaining("not in it");
     }
   }
 

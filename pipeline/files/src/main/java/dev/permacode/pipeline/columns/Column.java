@@ -5,6 +5,7 @@ import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.input.InputFile;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The chosen column of one input file. */
@@ -117,7 +119,16 @@ public record Column(InputFile file, Input input) {
       columns.add(
           openAnother(files, Objects.requireNonNull(names.get(i)), "--also", options.apply(i)));
     }
+    columns.replaceAll(ArrayList::new);
+    IntStream.range(0, files.size())
+        .filter(
+            file -> columns.stream().allMatch(each -> each.get(file).input instanceof Partition))
+        .forEach(file -> columns.getFirst().set(file, columns.getFirst().get(file).alone()));
     return columns;
+  }
+
+  private Column alone() {
+    return new Column(file, ((Partition) input).alone());
   }
 
   /** The file as it is, with this column's codes called the job's. */

@@ -104,7 +104,7 @@ final class BitmapCommand extends CountingCommand {
                       outlet,
                       permacode == null
                           ? null
-                          : new WorkersBitmaps(Workers.of(permacode), opened.selection().paths())),
+                          : new WorkersBitmaps(Workers.of(permacode), opened.selection())),
                   progress);
     }
     printer.print(

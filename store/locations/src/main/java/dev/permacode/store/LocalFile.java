@@ -74,7 +74,12 @@ public record LocalFile(Path path, Path spelling) implements Location {
 
   private static Path real(Path path) throws IOException {
     try {
-      return Files.exists(path) ? path.toRealPath() : inRealFolder(path, new RealFolders());
+      if (Files.exists(path)) {
+        return path.toRealPath();
+      }
+      // After missing/.. it may be there after all, and a link.
+      Path entry = inRealFolder(path, new RealFolders());
+      return !entry.equals(path) && Files.exists(entry) ? entry.toRealPath() : entry;
     } catch (NoSuchFileException justDeleted) {
       return inRealFolder(path, new RealFolders());
     }

@@ -42,7 +42,7 @@ final class LocalPermissions {
     int safe = audience.inAnyGroup().mode();
     Set<PosixFilePermission> permissions =
         Stream.of(PosixFilePermission.values())
-            .filter(permission -> (safe & bitOf(permission)) != 0)
+            .filter(permission -> (safe & ~audience.callersUmask() & bitOf(permission)) != 0)
             .collect(Collectors.toSet());
     FileChannel channel;
     synchronized (TURNS[Math.floorMod(Objects.hashCode(file.getParent()), TURNS.length)]) {
@@ -52,7 +52,7 @@ final class LocalPermissions {
     }
     try {
       if (modeIn(audience, file) != safe) {
-        Files.setAttribute(file, MODE, audience.mode() & ~umask());
+        Files.setAttribute(file, MODE, audience.mode() & ~umask() & ~audience.callersUmask());
       }
     } catch (IOException storeHasNoModes) {
       // The narrower mode stands.
@@ -68,9 +68,12 @@ final class LocalPermissions {
 
   /** Shuts a folder to those who may not read its files. */
   static void restrict(Path folder, Audience audience) throws IOException {
+    int shut = audience.callersUmask();
     if ((audience.mode() & 044) != 044) {
       int readers = modeIn(audience, folder) & 044;
-      int shut = 077 & ~(readers | (readers >> 1) | (readers >> 2));
+      shut |= 077 & ~(readers | (readers >> 1) | (readers >> 2));
+    }
+    if (shut != 0 && ((int) Files.getAttribute(folder, MODE) & shut) != 0) {
       Files.setAttribute(folder, MODE, (int) Files.getAttribute(folder, MODE) & ~shut);
     }
   }
@@ -99,7 +102,7 @@ final class LocalPermissions {
     return safe;
   }
 
-  private static int umask() throws IOException {
+  static int umask() throws IOException {
     String status = Files.readString(Path.of("/proc/self/status"), ISO_8859_1);
     return Integer.parseInt(status.replaceAll("(?s).*\nUmask:\\s*(\\d+).*", "$1"), 8);
   }

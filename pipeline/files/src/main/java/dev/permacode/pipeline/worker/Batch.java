@@ -95,13 +95,13 @@ record Batch(
       return whole.with(whole.place(), whole.files().subMap(file.name(), file.name() + "\0"));
     }
 
-    static List<InputFile> locate(List<File> files, Roots.Guard roots)
+    static List<InputFile> locate(List<File> files, Guard roots)
         throws IOException, InterruptedException {
       TableFolders tables = new TableFolders();
       return Parallel.map(files, file -> file.under(roots, tables));
     }
 
-    private InputFile under(Roots.Guard roots, TableFolders tables) throws IOException {
+    private InputFile under(Guard roots, TableFolders tables) throws IOException {
       Location location = roots.locate(path);
       Source source = new Source(location, label, seen, tables);
       source.checkUnchanged();
@@ -115,7 +115,7 @@ record Batch(
   }
 
   /** The files stay in their order, which is already that of their sizes. */
-  Coder.Work open(Roots.Guard roots, List<Target> opened, NewColumn kind)
+  Coder.Work open(Guard roots, List<Target> opened, NewColumn kind)
       throws IOException, InterruptedException {
     List<List<Column>> columns =
         Column.openEach(

@@ -32,6 +32,12 @@ final class Dispatch<R> {
   /** A worker is slow once it has taken this many times as long as most do for so many bytes. */
   private static final int SLOW = 3;
 
+  /** Another worker then does the batch too, which costs only work. */
+  private static final long LONGEST_STILL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Beyond the timeout, so that a worker's own account of a wait comes first. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** The step, as calls on one worker. It may be run on several, and be interrupted. */
   @FunctionalInterface
   interface Step<R> {
@@ -51,6 +57,7 @@ final class Dispatch<R> {
   private final Set<Item> unfinished;
   private final Map<Member, Attempt<R>> running = new HashMap<>();
   private final Map<Item, List<Member>> failedOn = new HashMap<>();
+  private final Map<Item, Map<Member, PermacodeException>> outOfReach = new HashMap<>();
   private final Map<Integer, Answer<R>> answers = new TreeMap<>();
 
   /** Of the finished attempts, in order. */
@@ -72,6 +79,8 @@ final class Dispatch<R> {
       while (!unfinished.isEmpty()) {
         handOut();
         checkAnyAnswers();
+        checkAnyMoves();
+        checkInReach();
         team.awaitNews();
         for (Attempt<R> attempt : List.copyOf(running.values())) {
           if (attempt.result.isDone() && running.remove(attempt.worker, attempt)) {
@@ -90,7 +99,7 @@ final class Dispatch<R> {
     free.removeIf(worker -> !worker.isReady() || running.containsKey(worker));
     Map<Item, List<Attempt<R>>> underWay =
         running.values().stream()
-            .filter(attempt -> attempt.worker.isReady())
+            .filter(attempt -> attempt.worker.isReady() && !hangs(attempt))
             .collect(Collectors.groupingBy(Attempt::item));
     if (free.size() >= running.size()) {
       running.keySet().forEach(Member::watch);
@@ -107,7 +116,10 @@ final class Dispatch<R> {
         }
       } else if (holder != null && free.remove(holder)) {
         start(item, holder);
-      } else if (holder == null || !holder.isReady() || isLate(running.get(holder))) {
+      } else if (holder == null
+          || !holder.isReady()
+          || isLate(running.get(holder))
+          || hangs(running.get(holder))) {
         forAnyone.add(item);
       }
     }
@@ -127,8 +139,9 @@ final class Dispatch<R> {
   /** One that has failed at a batch, perhaps for a full disk, leaves it to the others. */
   private boolean mayTry(Member worker, Item item) {
     List<Member> failed = failedOn.getOrDefault(item, List.of());
-    return !failed.contains(worker)
-        || team.members.stream().filter(Member::isReady).allMatch(failed::contains);
+    return !outOfReach.getOrDefault(item, Map.of()).containsKey(worker)
+        && (!failed.contains(worker)
+            || team.members.stream().filter(Member::isReady).allMatch(failed::contains));
   }
 
   private void start(Item item, Member worker) {
@@ -146,6 +159,15 @@ final class Dispatch<R> {
                 + SLOW * nanosPerByte.get(nanosPerByte.size() / 2) * attempt.item.bytes;
   }
 
+  private boolean hangs(@Nullable Attempt<R> attempt) {
+    return attempt != null
+        && stillNanos(attempt) > Math.min(LONGEST_STILL_NANOS, team.timeout.toNanos() / 2);
+  }
+
+  private long stillNanos(Attempt<R> attempt) {
+    return System.nanoTime() - Math.max(attempt.startNanos, attempt.worker.activeNanos());
+  }
+
   private void settle(Attempt<R> attempt) throws IOException, InterruptedException {
     Item item = attempt.item;
     try {
@@ -156,7 +178,11 @@ final class Dispatch<R> {
       // One that is still there, and has taken so long to fail, has waited for the cluster.
       boolean timedOut =
           attempt.worker.isReady() && isPastTimeout(Math.max(progressNanos, attempt.startNanos));
-      if ((e.kind() != Kind.UNAVAILABLE && e.kind() != Kind.OUTCOME_UNKNOWN)
+      boolean isOfAccess = e.kind() == Kind.INVALID && e.getCause() instanceof IOException;
+      if (isOfAccess) {
+        outOfReach.computeIfAbsent(item, _ -> new HashMap<>()).put(attempt.worker, e);
+      }
+      if ((!isOfAccess && e.kind() != Kind.UNAVAILABLE && e.kind() != Kind.OUTCOME_UNKNOWN)
           || failed.size() == MOST_FAILURES
           || timedOut) {
         throw e;
@@ -167,6 +193,7 @@ final class Dispatch<R> {
     nanosPerByte.add((double) (progressNanos - attempt.startNanos) / item.bytes);
     nanosPerByte.sort(null);
     unfinished.remove(item);
+    outOfReach.remove(item);
     bytesDone.accept(item.bytes);
     for (Attempt<R> rival : List.copyOf(running.values())) {
       if (rival.item.equals(item)) {
@@ -183,6 +210,28 @@ final class Dispatch<R> {
     } else if (isPastTimeout(anyAnswerNanos) || team.members.stream().allMatch(Dispatch::refuses)) {
       PermacodeException why = team.members.getFirst().whyNotReady();
       throw new PermacodeException(why.kind(), "No worker takes the job. " + why.getMessage(), why);
+    }
+  }
+
+  private void checkAnyMoves() {
+    List<Attempt<R>> live = running.values().stream().filter(it -> it.worker.answers()).toList();
+    if (!live.isEmpty()
+        && running.values().stream()
+            .allMatch(it -> stillNanos(it) - GRACE_NANOS > team.timeout.toNanos())) {
+      throw live.getFirst()
+          .worker
+          .named(
+              Kind.UNAVAILABLE,
+              "Its work has stood still for longer than the --timeout. Check its disks and mounts.");
+    }
+  }
+
+  /** A file that one worker can't read is left to the others, while there are any. */
+  private void checkInReach() {
+    for (Map<Member, PermacodeException> failures : outOfReach.values()) {
+      if (team.members.stream().filter(Member::mayAnswer).allMatch(failures::containsKey)) {
+        throw failures.values().iterator().next();
+      }
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.permacode.pipeline.worker;
 
 import dev.permacode.store.Audience;
-import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
@@ -11,29 +10,14 @@ import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A location that can be read or changed only under a worker's roots. The folders above a root can
- * be listed, since readers look there for tables and unfinished outputs.
- */
-record Guarded(Location inner, Roots.Guard guard) implements Location {
+/** A location that is read and changed only as its job's {@link Guard} allows. */
+record Guarded(Location inner, Guard guard) implements Location {
   private Location guarded(Location other) {
     return new Guarded(other, guard);
   }
 
-  private Location toRead() throws IOException {
-    guard.check(inner, false);
-    return inner;
-  }
-
-  private Location toWrite() throws IOException {
-    guard.check(inner, true);
-    return inner;
-  }
-
-  private Location toList() throws IOException {
-    return guard.isAboveARoot(inner) || (inner instanceof LocalFile && inner.status() == null)
-        ? inner
-        : toRead();
+  private Audience callers(Audience audience) {
+    return audience.under(guard.callersUmask);
   }
 
   @Override
@@ -69,7 +53,8 @@ record Guarded(Location inner, Roots.Guard guard) implements Location {
 
   @Override
   public List<Location> matches() throws IOException {
-    return toList().matches().stream().map(this::guarded).toList();
+    var _ = guard.toList(inner);
+    return inner.matches().stream().map(this::guarded).toList();
   }
 
   @Override
@@ -84,7 +69,7 @@ record Guarded(Location inner, Roots.Guard guard) implements Location {
 
   @Override
   public SortedMap<String, Status> list(String prefix) throws IOException {
-    return toList().list(prefix);
+    return guard.toList(inner).list(prefix);
   }
 
   @Override
@@ -109,17 +94,17 @@ record Guarded(Location inner, Roots.Guard guard) implements Location {
 
   @Override
   public Set<String> names() throws IOException {
-    return toList().names();
+    return guard.toList(inner).names();
   }
 
   @Override
   public SeekableByteChannel open() throws IOException {
-    return toRead().open();
+    return guard.toRead(inner).open();
   }
 
   @Override
   public SeekableByteChannel open(Status seen) throws IOException {
-    return toRead().open(seen);
+    return guard.toRead(inner).open(seen);
   }
 
   @Override
@@ -134,7 +119,7 @@ record Guarded(Location inner, Roots.Guard guard) implements Location {
 
   @Override
   public void restrictTo(Audience audience) throws IOException {
-    toWrite().restrictTo(audience);
+    guard.toUse(inner, true).restrictTo(callers(audience));
   }
 
   @Override
@@ -144,39 +129,41 @@ record Guarded(Location inner, Roots.Guard guard) implements Location {
 
   @Override
   public boolean isSafeToShare() throws IOException {
-    return toWrite().isSafeToShare();
+    return guard.toUse(inner, true).isSafeToShare();
   }
 
   @Override
   public void makeLikeParent(Audience audience) throws IOException {
-    toWrite().makeLikeParent(audience);
+    guard.toUse(inner, true).makeLikeParent(callers(audience));
   }
 
   @Override
   public boolean create(Audience audience, byte[] bytes) throws IOException {
-    return toWrite().create(audience, bytes);
+    return guard.toChange(inner).create(callers(audience), bytes);
   }
 
   /** A draft changes nothing, so it is judged as a read is. */
   @Override
   public void draft(Location draft, Audience audience, boolean durable, Contents contents)
       throws IOException {
-    toRead().draft(((Guarded) draft).toRead(), audience, durable, contents);
+    guard
+        .toUse(inner, false)
+        .draft(guard.toUse(((Guarded) draft).inner, false), callers(audience), durable, contents);
   }
 
   @Override
   public void publish(Location draft) throws IOException {
-    toWrite().publish(((Guarded) draft).toWrite());
+    guard.toChange(inner).publish(guard.toChange(((Guarded) draft).inner));
   }
 
   @Override
   public void discard() throws IOException {
-    toWrite().discard();
+    guard.toChange(inner).discard();
   }
 
   @Override
   public void delete() throws IOException {
-    toWrite().delete();
+    guard.toChange(inner).delete();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.permacode.pipeline.worker;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Manifest;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import tools.jackson.core.JacksonException;
@@ -30,8 +31,11 @@ final class Messages {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   private interface Named {}
 
-  /** A request, with the worker that it is meant for (R10), its job, and its number in that. */
-  record Call(String worker, long job, long number, WorkerRequest<?> request) {}
+  /**
+   * A request, with the worker that it is meant for (R10), its job, its number in that, and the
+   * command's umask.
+   */
+  record Call(String worker, long job, long number, int umask, WorkerRequest<?> request) {}
 
   private Messages() {}
 
@@ -49,7 +53,10 @@ final class Messages {
     }
     WorkerReply reply = decode(WorkerReply.class, bytes);
     if (reply instanceof WorkerReply.Failure failure) {
-      throw new PermacodeException(failure.kind(), failure.message());
+      throw new PermacodeException(
+          failure.kind(),
+          failure.message(),
+          failure.isOfAccess() ? new IOException(failure.message()) : null);
     }
     return reply;
   }

@@ -55,7 +55,7 @@ public record OwnFilesLoad(
         workers.listed().get().stream().sorted(Comparator.comparing(WorkerStatus::id)).toList();
 
     Map<WorkerStatus, WorkerRequest.ReadOwn> parts = listed.isEmpty() ? Map.of() : partsOf(listed);
-    try (Team team = new Team(listed, workers.client())) {
+    try (Team team = Team.ofAll(listed, workers.client())) {
       means.progress().show("Reading");
       try {
         gather(team, parts);
@@ -97,22 +97,17 @@ public record OwnFilesLoad(
       throws IOException {
     Selection files = coding.selection();
     List<Batch.Subject> targets = Batch.Subject.of(coding.targets());
-    Set<Location> unread = new LinkedHashSet<>(files.paths());
+    List<WorkerRequest.OwnPath> paths = new ArrayList<>();
+    for (Location given : files.given()) {
+      // A pattern goes as it is, unless it may span several roots.
+      boolean isInARoot =
+          listed.stream().anyMatch(it -> Roots.contain(it.roots(), given.toString()));
+      for (Location path : isInARoot ? List.of(given) : given.matches()) {
+        paths.add(new WorkerRequest.OwnPath(Locations.fullName(path), path.real().toString()));
+      }
+    }
     Map<WorkerStatus, WorkerRequest.ReadOwn> parts = new HashMap<>();
     for (WorkerStatus worker : listed) {
-      List<String> paths = new ArrayList<>();
-      for (Location path : files.paths()) {
-        if (Roots.contain(worker.roots(), Locations.fullName(path))
-            || Roots.contain(worker.roots(), path.real().toString())) {
-          paths.add(Locations.fullName(path));
-          unread.remove(path);
-        }
-      }
-      if (paths.isEmpty()) {
-        throw PermacodeException.invalid(
-            "No PATH is under a --root of the worker at %s, and every worker must take part."
-                .formatted(worker.address()));
-      }
       Part part = new Part(parts.size(), listed.size());
       parts.put(
           worker,
@@ -133,9 +128,6 @@ public record OwnFilesLoad(
                   ? null
                   : new WorkerRequest.OwnOutput(Locations.fullName(out), requests.apply(part))));
     }
-    for (Location path : unread) {
-      throw PermacodeException.invalid(path + " is under no worker's --root.");
-    }
     return parts;
   }
 
@@ -148,6 +140,7 @@ public record OwnFilesLoad(
                 .formatted(expected, parts.size()));
       }
       meetNewestVersions();
+      checkAllAreRead(team, parts);
       awaitPlaces(team);
     } catch (PermacodeException e) {
       // Or the folders' readers would not miss this load.
@@ -155,6 +148,27 @@ public record OwnFilesLoad(
           team.members,
           worker -> noteFailure(team, worker, Objects.requireNonNull(parts.get(worker.listed))));
       throw e;
+    }
+  }
+
+  private static void checkAllAreRead(Team team, Map<WorkerStatus, WorkerRequest.ReadOwn> parts)
+      throws IOException, InterruptedException {
+    List<WorkerReply.Chosen> choices =
+        onAll(
+            team,
+            worker ->
+                worker.call(
+                    new WorkerRequest.ChooseOwn(Objects.requireNonNull(parts.get(worker.listed)))));
+    Set<WorkerRequest.OwnPath> unread =
+        new LinkedHashSet<>(parts.values().iterator().next().paths());
+    for (int i = 0; i < choices.size(); i++) {
+      if (choices.get(i).paths().isEmpty()) {
+        throw team.members.get(i).named(Kind.INVALID, "No PATH is under a --root of its.");
+      }
+      choices.get(i).paths().forEach(unread::remove);
+    }
+    for (WorkerRequest.OwnPath path : unread) {
+      throw PermacodeException.invalid(path.given() + " is under no worker's --root.");
     }
   }
 
@@ -172,15 +186,15 @@ public record OwnFilesLoad(
     }
   }
 
+  /** Workers that are busy with other jobs are waited for, however long those take. */
   private static void awaitPlaces(Team team) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    for (Member worker : team.members) {
-      while (!worker.isReady()) {
-        if (worker.trouble() != null || System.nanoTime() - startNanos > team.timeout.toNanos()) {
+    while (!team.hasEveryPlace()) {
+      for (Member worker : team.members) {
+        if (worker.trouble() != null || worker.silence().compareTo(team.timeout) > 0) {
           throw worker.whyNotReady();
         }
-        team.awaitNews();
       }
+      team.awaitNews();
     }
   }
 

@@ -36,7 +36,7 @@ final class OwnPart implements LoadTask.Committer {
       WorkerRequest.ReadOwn request,
       Function<Batch.Subject, Dictionary> dictionaries,
       Pipeline pipeline,
-      Roots.Guard roots)
+      Guard roots)
       throws IOException, InterruptedException {
     start(
         () -> {
@@ -46,7 +46,11 @@ final class OwnPart implements LoadTask.Committer {
             result.completeExceptionally(e);
           }
         });
-    var _ = Parallel.resultOf(CompletableFuture.anyOf(isRead, result));
+    try {
+      var _ = Parallel.resultOf(CompletableFuture.anyOf(isRead, result));
+    } catch (PermacodeException e) {
+      throw withoutAdvice(e);
+    }
     return new WorkerReply.Done();
   }
 
@@ -61,12 +65,13 @@ final class OwnPart implements LoadTask.Committer {
       WorkerRequest.ReadOwn request,
       Function<Batch.Subject, Dictionary> dictionaries,
       Pipeline pipeline,
-      Roots.Guard roots)
+      Guard roots)
       throws IOException, InterruptedException {
     List<Location> paths = pathsOf(request, roots);
     try (FolderOutlet outlet = beginOutput(request, paths, roots)) {
       Selection files =
-          new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete());
+          new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete())
+              .expanded();
       Coding coding =
           new Coding(
               outlet == null ? files : outlet.asReader(files),
@@ -82,24 +87,37 @@ final class OwnPart implements LoadTask.Committer {
     }
   }
 
-  static WorkerReply noteFailure(WorkerRequest.ReadOwn request, Roots.Guard roots)
-      throws IOException {
+  static WorkerReply noteFailure(WorkerRequest.ReadOwn request, Guard roots) throws IOException {
     try (var _ = beginOutput(request, pathsOf(request, roots), roots)) {
       return new WorkerReply.Done();
     }
   }
 
-  private static List<Location> pathsOf(WorkerRequest.ReadOwn request, Roots.Guard roots)
+  static WorkerReply choose(WorkerRequest.ReadOwn request, Guard roots) throws IOException {
+    if (!pathsOf(request, roots).isEmpty() && request.output() != null) {
+      var _ = roots.locate(request.output().folder());
+    }
+    return new WorkerReply.Chosen(meantHere(request, roots));
+  }
+
+  private static List<WorkerRequest.OwnPath> meantHere(WorkerRequest.ReadOwn request, Guard roots)
       throws IOException {
-    List<Location> paths = new ArrayList<>();
-    for (String path : request.paths()) {
-      paths.addAll(roots.locate(path).matches());
+    List<WorkerRequest.OwnPath> paths = new ArrayList<>();
+    for (WorkerRequest.OwnPath path : request.paths()) {
+      if (roots.isMeantHere(path)) {
+        paths.add(path);
+      }
     }
     return paths;
   }
 
+  private static List<Location> pathsOf(WorkerRequest.ReadOwn request, Guard roots)
+      throws IOException {
+    return meantHere(request, roots).stream().map(path -> roots.locate(path.given())).toList();
+  }
+
   private static @Nullable FolderOutlet beginOutput(
-      WorkerRequest.ReadOwn request, List<Location> paths, Roots.Guard roots) {
+      WorkerRequest.ReadOwn request, List<Location> paths, Guard roots) {
     WorkerRequest.OwnOutput output = request.output();
     return output == null
         ? null

@@ -25,7 +25,7 @@ final class Peers {
               .findFirst()
               .orElseThrow(() -> PermacodeException.unavailable("It has been drained."))
               .address();
-      byte[] call = Messages.encode(new Messages.Call(id, job, scheduler.randomLong(), block));
+      byte[] call = Messages.encode(new Messages.Call(id, job, scheduler.randomLong(), 0, block));
       byte[] reply =
           scheduler.join(workers.client().transport().call(Address.parse(address), call));
       return ((WorkerReply.Block) Messages.replyIn(reply)).bytes();

@@ -8,12 +8,15 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
+import dev.permacode.store.Audience;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -42,7 +45,9 @@ final class Team implements AutoCloseable {
 
   private static final Duration TO_HEAR_OF_THE_END = Duration.ofMillis(300);
 
-  final List<Member> members;
+  private static final Duration BETWEEN_LISTS = Duration.ofSeconds(2);
+
+  final List<Member> members = new CopyOnWriteArrayList<>();
   final Duration timeout;
 
   private final Scheduler scheduler;
@@ -51,21 +56,82 @@ final class Team implements AutoCloseable {
   private final Semaphore news = new Semaphore(0);
   private final Transport transport;
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("team").factory());
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("team").factory());
 
-  Team(List<WorkerStatus> workers, ClientContext client) {
+  private final int umask;
+
+  /** Whether it needs a place on every worker, and has yet to get them. */
+  private boolean isGathering;
+
+  private Team(List<WorkerStatus> workers, ClientContext client, boolean needsAll)
+      throws IOException {
     timeout = client.options().timeout();
     scheduler = client.scheduler();
     transport = client.transport();
     job = scheduler.randomLong();
-    members = workers.stream().map(Member::new).toList();
+    umask = Audience.ownUmask();
+    isGathering = needsAll;
+    members.addAll(workers.stream().map(Member::new).toList());
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> members.forEach(Member::join),
+            this::joinAll,
             0,
             BETWEEN_JOINS.toMillis() / TURNS_BETWEEN_JOINS,
             TimeUnit.MILLISECONDS);
+  }
+
+  /** For work that needs each of them. All such commands must give them in one order. */
+  static Team ofAll(List<WorkerStatus> workers, ClientContext client) throws IOException {
+    return new Team(workers, client, true);
+  }
+
+  /**
+   * For work that any can do. A silent one may come back at another address, which {@code again}
+   * lists.
+   */
+  static Team ofAny(
+      List<WorkerStatus> workers, ClientContext client, Supplier<List<WorkerStatus>> again)
+      throws IOException {
+    Team team = new Team(workers, client, false);
+    long millis = BETWEEN_LISTS.toMillis();
+    var _ =
+        team.timer.scheduleWithFixedDelay(
+            () -> team.takeInNewcomers(again), millis, millis, TimeUnit.MILLISECONDS);
+    return team;
+  }
+
+  private void takeInNewcomers(Supplier<List<WorkerStatus>> listed) {
+    try {
+      for (WorkerStatus worker :
+          members.stream().allMatch(Member::mayAnswer) ? List.<WorkerStatus>of() : listed.get()) {
+        if (members.stream()
+            .map(it -> it.listed)
+            .noneMatch(
+                it -> it.id().equals(worker.id()) && it.address().equals(worker.address()))) {
+          members.add(new Member(worker));
+        }
+      }
+    } catch (PermacodeException noLeader) {
+      // It is asked again.
+    }
+  }
+
+  /**
+   * While it waits for one place it holds none that comes later, so no two teams wait for each
+   * other.
+   */
+  private synchronized void joinAll() {
+    boolean wantsPlace = true;
+    for (Member member : members) {
+      member.join(wantsPlace);
+      wantsPlace &= !(isGathering && member.wasRefused);
+    }
+  }
+
+  /** Once that is so, it keeps them. */
+  synchronized boolean hasEveryPlace() {
+    isGathering &= !members.stream().allMatch(member -> member.hasPlace);
+    return !isGathering;
   }
 
   /** Starts work that calls on a member. Its end is news. */
@@ -95,6 +161,9 @@ final class Team implements AutoCloseable {
     private volatile boolean isWatched;
     private volatile boolean hasAnswered;
     private volatile boolean hasPlace;
+    private volatile boolean wasRefused;
+    private volatile long activity;
+    private volatile long activeNanos = System.nanoTime();
     private volatile boolean hasEndedJob;
     private volatile @Nullable PermacodeException trouble;
     private volatile CompletableFuture<?> joining = CompletableFuture.completedFuture(true);
@@ -105,24 +174,31 @@ final class Team implements AutoCloseable {
       this.listed = listed;
     }
 
-    private void join() {
+    private void join(boolean wantsPlace) {
       boolean isDue =
           (hasPlace && trouble == null)
               ? silence().compareTo(BETWEEN_JOINS) >= 0
               : turns++ % TURNS_BETWEEN_JOINS == 0;
       if ((isDue || isWatched) && joining.isDone() && !hasEndedJob) {
         isWatched = false;
+        hasPlace = hasPlace && wantsPlace;
         askedNanos = scheduler.nanoTime();
         CompletableFuture<byte[]> answer =
-            send(calls.incrementAndGet(), new WorkerRequest.Join(timeout));
-        joining = answer.whenComplete((_, _) -> hear(answer));
+            send(calls.incrementAndGet(), new WorkerRequest.Join(timeout, wantsPlace));
+        joining = answer.whenComplete((_, _) -> hear(answer, wantsPlace));
       }
     }
 
-    private void hear(CompletableFuture<byte[]> answer) {
+    private void hear(CompletableFuture<byte[]> answer, boolean wantedPlace) {
       boolean wasReady = isReady();
       try {
-        hasPlace = ((WorkerReply.Joined) replyIn(answer)).hasPlace();
+        WorkerReply.Joined joined = (WorkerReply.Joined) replyIn(answer);
+        hasPlace = joined.hasPlace();
+        wasRefused = wantedPlace && !joined.hasPlace();
+        if (joined.activity() != activity) {
+          activity = joined.activity();
+          activeNanos = System.nanoTime();
+        }
         heardNanos = scheduler.nanoTime();
         hasAnswered = true;
         trouble = null;
@@ -160,6 +236,11 @@ final class Team implements AutoCloseable {
       return scheduler.since(heardNanos);
     }
 
+    /** When its {@link Activity} was last seen to move. */
+    long activeNanos() {
+      return activeNanos;
+    }
+
     /** Why it can't be reached, or has refused the job, if either is so. */
     @Nullable PermacodeException trouble() {
       return trouble;
@@ -193,6 +274,7 @@ final class Team implements AutoCloseable {
         hasEndedJob = true;
       }
       heardNanos = scheduler.nanoTime();
+      activeNanos = System.nanoTime();
       return reply;
     }
 
@@ -207,19 +289,26 @@ final class Team implements AutoCloseable {
     private CompletableFuture<byte[]> send(long number, WorkerRequest<?> request) {
       return transport.call(
           Address.parse(listed.address()),
-          Messages.encode(new Messages.Call(listed.id(), job, number, request)));
+          Messages.encode(new Messages.Call(listed.id(), job, number, umask, request)));
     }
 
     private WorkerReply replyIn(CompletableFuture<byte[]> answer) {
       try {
         return Messages.replyIn(scheduler.join(answer));
       } catch (PermacodeException e) {
-        throw named(e.kind(), e.getMessage());
+        throw new PermacodeException(
+            e.kind(),
+            about(e.getMessage()),
+            e.getCause() instanceof IOException access ? access : null);
       }
     }
 
     PermacodeException named(Kind kind, String problem) {
-      return new PermacodeException(kind, "The worker at " + listed.address() + ": " + problem);
+      return new PermacodeException(kind, about(problem));
+    }
+
+    private String about(String problem) {
+      return "The worker at " + listed.address() + ": " + problem;
     }
   }
 

@@ -143,7 +143,7 @@ public final class Worker implements AutoCloseable {
       call.request().checkAgainst(caller.role(), caller.limits());
       return answer(call, caller);
     } catch (PermacodeException e) {
-      return new WorkerReply.Failure(e.kind(), e.getMessage());
+      return new WorkerReply.Failure(e.kind(), e.getMessage(), e.getCause() instanceof IOException);
     } catch (UsageException e) {
       return new WorkerReply.Failure(Kind.INVALID, String.valueOf(e.getMessage()));
     } catch (IOException e) {
@@ -164,8 +164,14 @@ public final class Worker implements AutoCloseable {
       throw PermacodeException.unavailable("Another worker has its address now.");
     }
     return switch (call.request()) {
-      case WorkerRequest.Join join ->
-          new WorkerReply.Joined(join(call.job(), join.timeout(), caller));
+      case WorkerRequest.Join join when join.wantsPlace() -> join(call, join.timeout(), caller);
+      case WorkerRequest.Join _ -> {
+        end(call.job());
+        yield new WorkerReply.Joined(false, 0);
+      }
+      // These two are quick, and so need no place.
+      case WorkerRequest.ChooseOwn choose -> OwnPart.choose(choose.part(), guardFor(call, caller));
+      case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), guardFor(call, caller));
       case WorkerRequest.End _ -> {
         end(call.job());
         yield new WorkerReply.Done();
@@ -187,22 +193,28 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  private synchronized boolean join(long id, Duration timeout, Caller caller) {
+  private Guard guardFor(Call call, Caller caller) {
+    return settings.roots.guardFor(caller.limits(), call.umask());
+  }
+
+  private synchronized WorkerReply join(Call call, Duration timeout, Caller caller) {
+    long id = call.job();
     if (finishedJobs.contains(id)) {
-      return true;
+      return new WorkerReply.Joined(true, 0);
     }
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
+      Guard guard = guardFor(call, caller);
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
-      Permacode client = Permacode.connect(transport, settings.cluster, options);
-      jobs.put(
-          id,
-          new WorkerJob(client, known, pipeline, settings.roots.guardFor(caller.limits()), caller));
+      Activity activity = new Activity(transport);
+      Permacode client = Permacode.connect(activity, settings.cluster, options);
+      jobs.put(id, new WorkerJob(client, activity, known, pipeline, guard, caller));
     }
     WorkerJob job = jobs.get(id);
-    if (job != null) {
-      job.heardNanos = scheduler.nanoTime();
+    if (job == null) {
+      return new WorkerReply.Joined(false, 0);
     }
-    return job != null;
+    job.heardNanos = scheduler.nanoTime();
+    return new WorkerReply.Joined(true, job.activity.count());
   }
 
   private synchronized WorkerJob jobOf(Call call) {

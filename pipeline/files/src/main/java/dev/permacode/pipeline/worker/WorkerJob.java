@@ -48,12 +48,13 @@ final class WorkerJob implements AutoCloseable {
   }
 
   volatile long heardNanos;
+  final Activity activity;
 
   private final Permacode client;
   private final KnownDictionaries known;
   private final Pipeline pipeline;
   private final Task.Means means;
-  private final Roots.Guard roots;
+  private final Guard roots;
   private final Caller caller;
   private final KeptBlocks blocks;
   private final Map<String, Dictionary> dictionaries = new ConcurrentHashMap<>();
@@ -70,12 +71,14 @@ final class WorkerJob implements AutoCloseable {
 
   WorkerJob(
       Permacode client,
+      Activity activity,
       KnownDictionaries known,
       Pipeline pipeline,
-      Roots.Guard roots,
+      Guard roots,
       Caller caller) {
     this.caller = caller;
     this.known = known;
+    this.activity = activity;
     this.client = client;
     this.pipeline = pipeline;
     this.roots = roots;
@@ -109,10 +112,13 @@ final class WorkerJob implements AutoCloseable {
         case WorkerRequest.Fetch fetch -> blocks.get(fetch);
         case WorkerRequest.ReadOwn read ->
             ownPart.read(read, it -> known.open(client, it, caller), pipeline, roots);
-        case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), roots);
         case WorkerRequest.FinishOwn _ -> ownPart.finish();
         case WorkerRequest.Cancel cancel -> cancel(cancel.call());
-        case WorkerRequest.Join _, WorkerRequest.End _ -> throw new IllegalArgumentException();
+        case WorkerRequest.Join _,
+            WorkerRequest.End _,
+            WorkerRequest.ChooseOwn _,
+            WorkerRequest.FailOwn _ ->
+            throw new IllegalArgumentException();
       };
     } catch (RuntimeException e) {
       // An interrupt can look like a file that can't be read.

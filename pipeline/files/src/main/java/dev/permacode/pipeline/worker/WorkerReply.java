@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The answer to a {@link WorkerRequest}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface WorkerReply {
-  record Failure(PermacodeException.Kind kind, String message) implements WorkerReply {}
+  /** One of access to a file may be this worker's alone, such as for a missing mount. */
+  record Failure(PermacodeException.Kind kind, String message, boolean isOfAccess)
+      implements WorkerReply {
+    Failure(PermacodeException.Kind kind, String message) {
+      this(kind, message, false);
+    }
+  }
 
   record Done() implements WorkerReply {}
 
@@ -23,8 +29,11 @@ sealed interface WorkerReply {
 
   record Fed(Reply.@Nullable Wanted next) implements WorkerReply {}
 
-  /** A worker has no place while other jobs take its memory. */
-  record Joined(boolean hasPlace) implements WorkerReply {}
+  /** A worker has no place while other jobs take its memory. See {@link Activity#count}. */
+  record Joined(boolean hasPlace, long activity) implements WorkerReply {}
+
+  /** The PATHs that the worker will read. */
+  record Chosen(List<WorkerRequest.OwnPath> paths) implements WorkerReply {}
 
   /** A receipt for each dictionary, and counts for each target. */
   record Delivered(Map<String, Receipt> receipts, List<Coder.RowCounts> counts)

@@ -53,14 +53,15 @@ sealed interface WorkerRequest<R extends WorkerReply> {
             yield List.of();
           }
           case ReadOwn it -> it.targets();
+          case ChooseOwn it -> it.part().targets();
           case FailOwn it -> it.part().targets();
           case Join _, End _, Cancel _, Fetch _, ReadBitmaps _, FinishOwn _ -> List.of();
         };
     targets.forEach(target -> limits.requireDictionary(target.dictionary()));
   }
 
-  /** Takes a place for the job, or keeps it. A job that stops asking is ended. */
-  record Join(Duration timeout) implements WorkerRequest<WorkerReply.Joined> {}
+  /** Takes a place for the job, keeps it, or gives it back. A job that stops asking is ended. */
+  record Join(Duration timeout, boolean wantsPlace) implements WorkerRequest<WorkerReply.Joined> {}
 
   /** Stops the job's calls, and frees all that it holds. */
   record End() implements WorkerRequest<WorkerReply.Done> {}
@@ -92,7 +93,7 @@ sealed interface WorkerRequest<R extends WorkerReply> {
   record Piece(String worker, WorkerReply.Written made) {}
 
   /** Makes each group's bitmap of these files. */
-  record ReadBitmaps(List<Batch.File> files, BitmapInput input)
+  record ReadBitmaps(List<Batch.File> files, BitmapInput input, boolean allowIncomplete)
       implements WorkerRequest<WorkerReply.Kept> {}
 
   /** Reads a batch's pairs for an import. */
@@ -103,7 +104,7 @@ sealed interface WorkerRequest<R extends WorkerReply> {
 
   /** Runs one part of a load of the worker's own files, up to its commit. */
   record ReadOwn(
-      List<String> paths,
+      List<OwnPath> paths,
       @Nullable String format,
       Hidden hidden,
       boolean allowIncomplete,
@@ -117,6 +118,12 @@ sealed interface WorkerRequest<R extends WorkerReply> {
       LoadTask.Terms terms,
       @Nullable OwnOutput output)
       implements WorkerRequest<WorkerReply.Done> {}
+
+  /** Each machine has its own links, so every worker gets every PATH. */
+  record OwnPath(String given, String realForCommand) {}
+
+  /** Asks which PATHs that part would read, and whether it may use them and its output. */
+  record ChooseOwn(ReadOwn part) implements WorkerRequest<WorkerReply.Chosen> {}
 
   /** Lets that part commit, and write its files. */
   record FinishOwn() implements WorkerRequest<WorkerReply.Loaded> {}
@@ -152,7 +159,7 @@ sealed interface WorkerRequest<R extends WorkerReply> {
     }
 
     /** Whatever is asked, it is among a folder's drafts, and no program. */
-    Draft under(Roots.Guard roots) {
+    Draft under(Guard roots) {
       Location target = roots.locate(file);
       if (!name.matches("[\\w-]+") || (audience.mode() & ~0666) != 0) {
         throw PermacodeException.invalid("That is no draft's name or mode.");

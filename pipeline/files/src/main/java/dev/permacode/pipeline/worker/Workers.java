@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listed may still be on its way while the files are opened
  */
-public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext client) {
+public record Workers(
+    Parallel.Pending<List<WorkerStatus>> listed,
+    Supplier<List<WorkerStatus>> listAgain,
+    ClientContext client) {
   public static Workers of(Permacode client) {
-    return new Workers(Parallel.start(client::workers), client.context());
+    return new Workers(Parallel.start(client::workers), client::workers, client.context());
   }
 
   /** For a task whose PATHs and output are these. */
@@ -50,8 +55,10 @@ public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext
       throw PermacodeException.invalid(
           "The cluster has no workers. Start some with 'permacode worker --root DIR', or leave out --on-workers.");
     }
+    List<String> reals = new ArrayList<>();
     for (Location place : places) {
       String real = place.real().toString();
+      reals.add(real);
       able.removeIf(worker -> !Roots.contain(rootsOf.apply(worker), real));
       if (able.isEmpty()) {
         throw PermacodeException.invalid(
@@ -61,6 +68,8 @@ public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext
     }
     // Or small jobs would all go to the same few.
     Collections.shuffle(able);
-    return new Team(able, client);
+    Predicate<WorkerStatus> isAble =
+        worker -> reals.stream().allMatch(real -> Roots.contain(rootsOf.apply(worker), real));
+    return Team.ofAny(able, client, () -> listAgain.get().stream().filter(isAble).toList());
   }
 }

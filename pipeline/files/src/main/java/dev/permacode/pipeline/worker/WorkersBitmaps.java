@@ -9,7 +9,6 @@ import dev.permacode.pipeline.support.Progress;
 import dev.permacode.pipeline.tasks.BitmapInput;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.Task;
-import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -18,24 +17,29 @@ import java.util.function.Supplier;
 /**
  * Has workers make the bitmaps of their batches of these PATHs. The command joins and writes them.
  */
-public record WorkersBitmaps(Workers workers, List<Location> paths) implements BitmapTask.Readers {
+public record WorkersBitmaps(Workers workers, Selection selection) implements BitmapTask.Readers {
   @Override
   public List<Supplier<byte[]>> read(
       List<Column> files, BitmapInput input, Spool spool, Progress progress)
       throws IOException, InterruptedException {
-    try (Team team = workers.teamFor(paths)) {
+    try (Team team = workers.teamFor(selection.paths())) {
       return new SharedFiles(team, files, false, progress)
-          .gather(spool, batch -> new WorkerRequest.ReadBitmaps(batch, input));
+          .gather(
+              spool,
+              batch -> new WorkerRequest.ReadBitmaps(batch, input, selection.allowIncomplete()));
     }
   }
 
   /** A worker's side. */
   static WorkerReply read(
-      WorkerRequest.ReadBitmaps request, Roots.Guard roots, Task.Means means, KeptBlocks blocks)
+      WorkerRequest.ReadBitmaps request, Guard roots, Task.Means means, KeptBlocks blocks)
       throws IOException, InterruptedException {
     Inputs inputs = new Inputs(Selection.of(), Batch.File.locate(request.files(), roots), Set.of());
     try (Spool spool = means.newSpool()) {
-      BitmapInput.Opened opened = request.input().open(inputs, spool, means);
+      BitmapInput.Opened opened =
+          request
+              .input()
+              .open(request.allowIncomplete() ? inputs.checkedElsewhere() : inputs, spool, means);
       return blocks.keep(PartialSets.of(opened.read().get(), opened.keys(), spool));
     }
   }

@@ -50,7 +50,7 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
   }
 
   /** A worker's own part. */
-  static Carrier open(WorkerRequest.Backup backup, ClientContext client, Roots.Guard roots) {
+  static Carrier open(WorkerRequest.Backup backup, ClientContext client, Guard roots) {
     Carrier.Maker maker = LocalCarrier.of(roots.locateBackup(backup.folder()));
     return maker.of(
         new ShardMap(

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.Limits;
+import dev.permacode.formats.Framing;
+import dev.permacode.pipeline.input.Hidden;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.tasks.LoadTask;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -15,5 +21,41 @@ class OwnPartTest {
         .isInstanceOfSatisfying(
             PermacodeException.class,
             e -> assertThat(e.kind()).isEqualTo(PermacodeException.Kind.UNAVAILABLE));
+  }
+
+  @Test
+  void aFailureBeforeTheCommandsWordDoesNotSayThatItMayHaveCommitted() throws Exception {
+    var request =
+        new WorkerRequest.ReadOwn(
+            List.of(),
+            null,
+            Hidden.REFUSE,
+            false,
+            List.of(new Batch.Subject("d", 1, null, null)),
+            null,
+            Framing.USUAL,
+            false,
+            null,
+            "hour",
+            Part.WHOLE,
+            LoadTask.Terms.USUAL,
+            null);
+    Guard guard = new Roots(List.of(), List.of(), List.of()).guardFor(Limits.NONE, 0);
+    var advised =
+        new PermacodeException(
+            PermacodeException.Kind.OUTCOME_UNKNOWN,
+            "No leader. It may have committed.",
+            PermacodeException.unavailable("No leader."));
+    assertThatThrownBy(
+            () ->
+                new OwnPart()
+                    .read(
+                        request,
+                        _ -> {
+                          throw advised;
+                        },
+                        null,
+                        guard))
+        .hasMessage("No leader.");
   }
 }

@@ -1,0 +1,82 @@
+package dev.permacode.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.TestWorkers;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Loads in which each worker reads its own machine's files. */
+@Execution(ExecutionMode.SAME_THREAD)
+final class OwnFilesTest extends Workbench {
+  private static final List<Object> OWN =
+      List.of("--on-workers", "--own-files", "--expect-workers", 2, "--json");
+  private static TestCluster cluster;
+  private TestWorkers workers;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.of(1, "--no-worker");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createDictionary() throws Exception {
+    create(cluster, new Model(), "--replicas", 1);
+    workers = new TestWorkers(cli);
+  }
+
+  @AfterEach
+  void stopWorkers() throws Exception {
+    workers.close();
+  }
+
+  @Test
+  void eachWorkerFollowsItsOwnLinks() throws Exception {
+    write("disk/a.txt", "ann\n");
+    write("other/disk/b.txt", "bob\n");
+    write("other/more/c.txt", "cy\n");
+    workers.start(1, "--root", "disk");
+    workers.startFrom(cluster.cli(folder.resolve("other")), 1, "--root", "disk", "--root", "more");
+    // That link leads elsewhere for each process, as one may on each machine.
+    assertThat(run("load", "/proc/self/cwd/disk", "other/more", OWN).json().get("rows").asLong())
+        .isEqualTo(3);
+
+    run("load", "disk", OWN).failed(1, "No PATH is under");
+    run("load", "disk", "other/more", "lake", OWN).failed(1, "lake is under no worker's --root");
+  }
+
+  @Test
+  void theCommandsUmaskAndOptionsReachTheWorkers() throws Exception {
+    write("lake/in/a.txt", "ann\nbob\n");
+    workers.start(1, "--root", "lake");
+    cli.launchedBy("bash", "-c", "umask 077; exec \"$0\" \"$@\"", Cli.LAUNCHER.toString())
+        .run("load", dictionary, "lake/in", "--on-workers", "--out", "lake/out")
+        .succeeded();
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(folder.resolve("lake/out/a.txt"))))
+        .isEqualTo("rw-------");
+
+    write("lake/out/a.txt", "1\n1\n");
+    List<String> bitmap = List.of("bitmap", "lake/out", "--on-workers", "--out", "bits");
+    cli.run(bitmap).failed(1, "--allow-incomplete");
+    cli.run(bitmap, "--allow-incomplete").succeeded();
+  }
+}

@@ -1,0 +1,9 @@
+# A worker with a hung disk held a job's only batch for ever
+
+- **Found by:** An independent tester (a model).
+- **Showed as:** The load ran far past `--timeout`, beside an idle worker.
+- **Cause:** Nothing was late until some batch had finished.
+- **Fix:** Workers report a count of the job's calls to the cluster and of the megabytes that the process has moved. The kernel counts the
+  latter, so no phase is left out. Another worker redoes a batch whose count stands still, and the job fails once all have stood for `--timeout`.
+- **Test:** `DispatchTest.soDoesOneThatHoldsTheOnlyBatch` and `aJobEndsIfNothingMovesOnAnyWorker`.
+- **Cost:** Another job on that worker hides the stall while it runs. A part of `--own-files` is not judged so, as its heartbeats are calls.

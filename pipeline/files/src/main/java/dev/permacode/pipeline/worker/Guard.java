@@ -1,0 +1,176 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.core.FileErrors;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.Limits;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Turns one job's paths into those that are used, or refuses them. */
+final class Guard {
+  private record Use(Location folder, boolean toWrite) {}
+
+  /** What follows a folder's name in those of its manifests, claims, log and notes. */
+  private static final Pattern RECORD =
+      Pattern.compile("/(_permacode(/(log|open)(/[^/]+)?)?|(_permacode-|\\.permacode-)[^/]*)$");
+
+  final int callersUmask;
+  private final Roots roots;
+  private final Limits caller;
+  private final List<String> granted;
+
+  /** The folders that have been found ordinary. */
+  private final Set<Use> allowed = ConcurrentHashMap.newKeySet();
+
+  /** The real folders that the job's paths pass through, on their way to a link to a root. */
+  private final Set<Location> passed = ConcurrentHashMap.newKeySet();
+
+  Guard(Roots roots, Limits caller, int callersUmask) {
+    this.roots = roots;
+    this.caller = caller;
+    this.callersUmask = callersUmask;
+    granted = caller.hasEveryRoot() ? roots.names() : caller.roots();
+  }
+
+  /** Whatever is reached from the result is judged again when it is used. */
+  Location locate(String text) {
+    Location location = Locations.of(text);
+    try {
+      if (location instanceof LocalFile && (text + "/").contains("/../")) {
+        location = location.aliases().getFirst();
+      }
+      Location real = toUse(location, false);
+      if (!real.equals(location)) {
+        passed.addAll(realFoldersOf(location));
+      }
+    } catch (IOException e) {
+      throw invalid(e);
+    }
+    return new Guarded(location, this);
+  }
+
+  private static List<Location> realFoldersOf(Location path) throws IOException {
+    List<Location> folders = new ArrayList<>();
+    for (Location each = path.aliases().getFirst(); each != null; each = each.parent()) {
+      folders.add(each.real());
+    }
+    return folders;
+  }
+
+  /**
+   * Whether a PATH is meant for this worker: it passes through a root here, or ends in or above one
+   * here or for the command. It is then read or refused, but never left out.
+   */
+  boolean isMeantHere(WorkerRequest.OwnPath path) throws IOException {
+    List<Location> way = realFoldersOf(Locations.of(path.given()));
+    return Roots.contain(roots.names(), path.realForCommand())
+        || Roots.leadsToAny(way.getFirst().toString(), roots.names())
+        || way.stream().anyMatch(each -> Roots.contain(roots.names(), each.toString()));
+  }
+
+  /** For an admin's backup or restore, which touch only files with a backup's own names. */
+  Location locateBackup(String text) {
+    try {
+      Location real = Locations.of(text).real();
+      if (!Roots.contain(roots.namesForBackups(), real.toString())) {
+        throw refusal(real, "it is not under the worker's --backup-root");
+      } else if (!caller.hasEveryRoot() && !Roots.contain(granted, real.toString())) {
+        throw refusal(real, "it is not under the credential's --root");
+      } else if (!Roots.whatIsKeptIn(real, true).equals(Roots.A_BACKUP)) {
+        throw refusal(real, "the worker sees no backup there");
+      }
+      return real;
+    } catch (IOException e) {
+      throw invalid(e);
+    }
+  }
+
+  private static PermacodeException invalid(IOException cause) {
+    return new PermacodeException(
+        PermacodeException.Kind.INVALID, FileErrors.reason(cause) + ".", cause);
+  }
+
+  /** Readers look for tables and unfinished outputs in the folders that lead to a root. */
+  Location toList(Location location) throws IOException {
+    Location real = location.real();
+    return isAboveARoot(real) || (real instanceof LocalFile && real.status() == null)
+        ? real
+        : toRead(location);
+  }
+
+  /** Those folders' records may be read too, but not through a link, as data could be. */
+  Location toRead(Location location) throws IOException {
+    Matcher record = RECORD.matcher(location.toString());
+    boolean isRecordAbove =
+        record.find()
+            && location.real().equals(location)
+            && isAboveARoot(Locations.of(location.toString().substring(0, record.start() + 1)));
+    return isRecordAbove ? location : toUse(location, false);
+  }
+
+  /** What is created, replaced or deleted is the entry itself, even if it is a link. */
+  Location toChange(Location location) throws IOException {
+    Location real = toUse(location, true);
+    Location entry =
+        Objects.requireNonNullElse(location.parent(), location).real().resolve(location.name());
+    if (!entry.equals(real)) {
+      check(location, entry, true);
+    }
+    return entry;
+  }
+
+  private boolean isAboveARoot(Location real) {
+    String name = real.toString();
+    // It must lead to, or be in, both a root of the worker's and one that is granted.
+    List<List<String>> both = List.of(roots.names(), granted);
+    return (passed.contains(real) && !both.stream().allMatch(some -> Roots.contain(some, name)))
+        || (both.stream()
+                .allMatch(some -> Roots.contain(some, name) || Roots.leadsToAny(name, some))
+            && both.stream().anyMatch(some -> Roots.leadsToAny(name, some)));
+  }
+
+  /** The real location, which is the one that was judged. */
+  Location toUse(Location location, boolean toWrite) throws IOException {
+    Location real = location.real();
+    check(location, real, toWrite);
+    return real;
+  }
+
+  private void check(Location given, Location real, boolean toWrite) throws IOException {
+    if (!Roots.contain(roots.names(), real.toString())) {
+      throw refusal(given, "it is not under the worker's --root");
+    } else if (!Roots.contain(granted, real.toString())) {
+      throw refusal(given, "it is not under the credential's --root");
+    } else if (real.name().endsWith(".pem")) {
+      throw refusal(given, "a worker leaves keys alone");
+    }
+    List<Use> fresh = new ArrayList<>();
+    for (Location folder = real.parent();
+        folder != null
+            && Roots.contain(roots.names(), folder.toString())
+            && !allowed.contains(new Use(folder, toWrite));
+        folder = folder.parent()) {
+      String kept = Roots.whatIsKeptIn(folder, toWrite);
+      if (!kept.isEmpty()) {
+        throw refusal(given, "it is in " + kept + ", which a worker leaves alone");
+      }
+      fresh.add(new Use(folder, toWrite));
+    }
+    allowed.addAll(fresh);
+  }
+
+  /** Not a denial of access, which some readers pass over. */
+  private static IOException refusal(Location location, String reason) {
+    return new FileSystemException(location.toString(), null, reason);
+  }
+}

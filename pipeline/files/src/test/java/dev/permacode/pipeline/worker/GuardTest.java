@@ -1,0 +1,121 @@
+package dev.permacode.pipeline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.security.Limits;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.store.Audience;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class GuardTest {
+  private Path folder;
+
+  @BeforeEach
+  void makeRoot(@TempDir Path temporary) throws IOException {
+    folder = temporary.toRealPath();
+    Files.createDirectories(folder.resolve("lake/team=x"));
+  }
+
+  private Path write(String name) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    return Files.writeString(folder.resolve(name), "x");
+  }
+
+  private Guard guard(String root, Limits limits, int umask) throws IOException {
+    Location safe = new LocalFile(Files.createDirectories(folder.resolve("safe")));
+    return new Roots(List.of(new LocalFile(folder.resolve(root))), List.of(safe), List.of())
+        .guardFor(limits, umask);
+  }
+
+  @Test
+  void dotDotAfterAMissingFolderLeadsNowhereElse() throws Exception {
+    Path outside = Files.createDirectory(folder.resolve("outside"));
+    Files.createSymbolicLink(folder.resolve("lake/link"), outside);
+    Guard guard = guard("lake", Limits.NONE, 0);
+    assertThat(
+            guard.locate(outside + "/made/../../lake/out/a").create(Audience.EVERYONE, new byte[1]))
+        .isTrue();
+    assertThat(folder.resolve("lake/out/a")).exists();
+    assertThatThrownBy(
+            () ->
+                guard
+                    .locate(folder + "/lake/new/../link/x/a")
+                    .create(Audience.EVERYONE, new byte[1]))
+        .hasMessageContaining("--root");
+    assertThat(outside).isEmptyDirectory();
+  }
+
+  @Test
+  void aLinkIntoARootIsNotTheJobsToDelete() throws Exception {
+    Path link = Files.createSymbolicLink(folder.resolve("link"), write("lake/a.txt"));
+    assertThatThrownBy(guard("lake", Limits.NONE, 0).locate(link.toString())::delete)
+        .hasMessageContaining("--root");
+  }
+
+  @Test
+  void aBackupMustBeUnderTheCredentialsRoot() throws Exception {
+    write("safe/ours/permacode-backup");
+    write("safe/theirs/permacode-backup");
+    Guard team = guard("lake", new Limits(List.of(), false, List.of(folder + "/safe/ours")), 0);
+    assertThat(team.locateBackup(folder + "/safe/ours").name()).isEqualTo("ours");
+    assertThatThrownBy(() -> team.locateBackup(folder + "/safe/theirs"))
+        .hasMessageContaining("the credential's --root");
+    assertThat(guard("lake", Limits.NONE, 0).locateBackup(folder + "/safe/theirs").name())
+        .isEqualTo("theirs");
+  }
+
+  @Test
+  void aDefaultWitnessIsToldByItsEntries() throws Exception {
+    Guard guard = guard("lake", Limits.NONE, 0);
+    write("lake/w/0123456789abcdef-0000000000000001-0000000000000002.entry");
+    assertThatThrownBy(
+            () -> guard.locate(folder + "/lake/w/out/a").create(Audience.EVERYONE, new byte[1]))
+        .hasMessageContaining("a witness");
+    assertThatThrownBy(() -> guard("lake", Limits.NONE, 0)).hasMessageContaining("a witness");
+  }
+
+  @Test
+  void theRecordsAboveARootAreReadAsRecordsAlone() throws Exception {
+    write("lake/team=x/a.txt");
+    Path record = write("lake/_permacode/log/_1");
+    Files.createDirectory(folder.resolve("lake/_permacode/open"));
+    Guard guard = guard("lake/team=x", Limits.NONE, 0);
+    Location root = guard.locate(folder + "/lake/team=x");
+    assertThat(Inputs.ofValues(Selection.of(root), Part.WHOLE).files()).hasSize(1);
+
+    Files.createSymbolicLink(folder.resolve("lake/team=x/b.txt"), record);
+    assertThatThrownBy(root.resolve("b.txt")::open).hasMessageContaining("--root");
+    assertThatThrownBy(() -> guard.locate(record.toString())).hasMessageContaining("--root");
+    assertThatThrownBy(root.parent().resolve("_permacode/log/_1")::delete)
+        .hasMessageContaining("--root");
+  }
+
+  @Test
+  void whatAJobMakesIsUnderItsCommandsUmask() throws Exception {
+    assertThat(
+            guard("lake", Limits.NONE, 077)
+                .locate(folder + "/lake/out/a")
+                .create(Audience.EVERYONE, new byte[1]))
+        .isTrue();
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(folder.resolve("lake/out"))))
+        .isEqualTo("rwx------");
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(folder.resolve("lake/out/a"))))
+        .isEqualTo("rw-------");
+  }
+}

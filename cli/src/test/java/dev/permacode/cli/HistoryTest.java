@@ -112,6 +112,29 @@ final class HistoryTest extends Workbench {
   }
 
   @Test
+  void anOutputFolderKnowsOfALostVersionUnderAnyName() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
+      create(cluster, new Model(), "--replicas", 1);
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "cp -a node-0 copy");
+      cluster.start().succeeded();
+      List<String> hourly = List.of("--out", "coded", "--append", "--id");
+      run("load", write("lost.txt", "ann\n"), hourly, "lost").succeeded();
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "rm -r node-0; mv copy node-0");
+      cluster.start().failed(1, "resume --nothing-lost");
+      Cli other = cli.with("XDG_STATE_HOME", folder.resolve("state"));
+      other.run("resume", "--nothing-lost").succeeded();
+
+      other.run("rename", dictionary, "people").succeeded();
+
+      other
+          .run("load", "people", write("next.txt", "bob\n"), hourly, "next")
+          .failed(1, "does not lead to");
+    }
+  }
+
+  @Test
   void aLoadOfOwnFilesNotesAndHeedsWhatTheCommandHasSeen() throws Exception {
     try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
       create(cluster, new Model(), "--replicas", 1);

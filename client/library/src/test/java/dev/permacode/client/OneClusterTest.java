@@ -51,6 +51,12 @@ class OneClusterTest {
         () -> client.dictionary("users"), task -> new Thread(task).start());
   }
 
+  private void answerPinned() throws InterruptedException {
+    Asked pinned = asked.take();
+    assertThat(pinned.cluster()).isEqualTo(1);
+    pinned.answerAs(1);
+  }
+
   @Test
   void aCallThatBeganBeforeTheFirstAnswerCannotSwitchClusters(@TempDir Path folder)
       throws InterruptedException {
@@ -65,15 +71,15 @@ class OneClusterTest {
     Asked held = asked.take();
     CompletableFuture<Dictionary> first = open(client);
     asked.take().answerAs(1);
+    answerPinned();
     first.join();
 
     held.answerAs(2);
     assertThatThrownBy(late::join).hasMessageContainingAll("Another cluster", "restart");
 
     CompletableFuture<Dictionary> next = open(client);
-    Asked pinned = asked.take();
-    assertThat(pinned.cluster()).isEqualTo(1);
-    pinned.answerAs(1);
+    answerPinned();
+    answerPinned();
     assertThat(next.join().identity()).isEqualTo(first.join().identity());
   }
 }

@@ -73,6 +73,12 @@ final class Scene {
       return result.resultNow();
     }
 
+    void pauseFor(Duration time) {
+      process.pause();
+      world.runFor(time);
+      process.resume();
+    }
+
     void kill() {
       process.kill();
     }

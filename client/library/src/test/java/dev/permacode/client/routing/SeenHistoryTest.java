@@ -1,8 +1,10 @@
 package dev.permacode.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
@@ -108,6 +110,19 @@ class SeenHistoryTest {
             SeenHistory.highestLost(
                 contextAt("moved:1"), users, new Lineage(users.emptyHead(), List.of(), List.of())))
         .contains(head(5));
+  }
+
+  @Test
+  void aStateFolderIsMadeOrRefused() throws IOException {
+    List<Address> nodes = Address.parseList("127.0.0.1:1");
+    Path state = folder.resolve("new/state");
+    Permacode.connect(nodes, ClientOptions.defaults().withStateFolder(state)).close();
+    assertThat(state).isDirectory();
+
+    ClientOptions inAFile =
+        ClientOptions.defaults().withStateFolder(Files.createFile(folder.resolve("file")));
+    assertThatThrownBy(() -> Permacode.connect(nodes, inAFile))
+        .hasMessageContaining("state folder");
   }
 
   @Test

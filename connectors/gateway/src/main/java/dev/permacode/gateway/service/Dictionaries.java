@@ -6,7 +6,6 @@ import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.PermacodeException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,18 +35,9 @@ public final class Dictionaries {
 
   public Snapshot at(Request.Pin pin) {
     Dictionary known = named(pin.dictionary());
-    if (pin.version().isEmpty()) {
-      return pin.in(known);
-    }
 
-    try {
-      return pin.in(known.fixed());
-    } catch (PermacodeException failure) {
-      failure.rethrowUnless(PermacodeException.Kind.NOT_FOUND);
-      // Each call opens the name, as a command does. Its mark is what ties it to earlier calls.
-      known.rule();
-      return pin.in(known.fixed());
-    }
+    // Each call opens the name, as a command does. Its mark is what ties it to earlier calls.
+    return pin.in(pin.version().isEmpty() ? known : known.fixedAnew());
   }
 
   /** An encode stores nothing in the cluster, since its caller may have no right to. */

@@ -141,9 +141,20 @@ public record LogEntry(
       return new State(floor, owner, all, excusedParts, lost, forgotten, startedMicros);
     }
 
-    public @Nullable Mark markOf(String dictionary) {
+    private @Nullable Mark markOf(String dictionary) {
       String text = marks.get(dictionary);
       return text == null ? null : Mark.parse(text);
+    }
+
+    /** A rename keeps the identity. */
+    public List<Mark> marksOf(String dictionary, String identity) {
+      return marks.entrySet().stream()
+          .filter(
+              held ->
+                  held.getKey().equals(dictionary)
+                      || Mark.parse(held.getValue()).dictionary().equals(identity))
+          .map(held -> Mark.parse(held.getValue()))
+          .toList();
     }
 
     public State excusing(Collection<String> parts) {

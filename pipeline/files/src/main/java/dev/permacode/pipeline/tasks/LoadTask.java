@@ -294,7 +294,7 @@ public record LoadTask(
 
   /** The output is a witness too: it may show what a restored cluster no longer knows. */
   private void checkHistory(Output out, Target target) throws IOException, InterruptedException {
-    Map<Mark, String> held = out.heldMarks(target.name());
+    Map<Mark, String> held = out.heldMarks(target.name(), target.dictionary().get().identity());
     if (held.isEmpty()) {
       return;
     }

@@ -195,7 +195,9 @@ final class Commands {
 
   private void erase(Command.Erase erase) {
     long id = erase.dictionary();
-    if (catalog.knows(id, erase.at().toHead()) && !state.closures.containsKey(id)) {
+    if (catalog.knows(id, erase.at().toHead())
+        && !state.closures.containsKey(id)
+        && !(erase.sparesStrays() && state.log(id).rules.hasStraysSince(erase.at().version()))) {
       state.log(id).erase(erase);
     }
   }

@@ -73,6 +73,63 @@ The case encode-brings-back-a-forgotten-day passes unchanged. Its form in which 
 
 The rest of this page is how the earlier releases worked. What it says of reading, of the manifest's name and of flushing still holds.
 
+## Three rules after 0.5.0
+
+Testers (models) showed about forty cases in 0.5.0. One folder alone had held under random faults. The cases were where the model had nothing: `forget`, `adopt`, nested folders, parts and uploads that expire.
+This section replaces the first and third points under "What it gave up".
+
+### The log says what a folder holds
+
+Publishing passes over a draft that has gone, so an entry could delete a revision, publish nothing, and count as done.
+
+| Option | |
+|---|---|
+| The draft's name in the object's metadata | Nothing for a disk, or for drafts that 0.5.0 left. |
+| Compare ETags | Encryption changes them. |
+| Keep the manifest's text in the entry, so that it can't expire | A stalled helper could write it again after a later revision had deleted it. |
+| Search the log for a failed run's files | Each retry in a shared folder would read a year of entries. |
+| **Check the files, then publish the manifest; carry what is lost in the state** | A name that was free need only be there. One that was taken is read back against a checksum in the entry. The next writer finds out by looking, so no kill can lose the finding. |
+
+The cost is that reruns, `bitmap` and `export` read what they replace once more.
+
+A head is a number and a run, since `rm -r` starts the numbers again. An entry can still be on its way during the deletion. Its drafts went with the folder, but it lowered the floor that `forget` had set.
+No other entry lowers one, so whoever sees that appends the earlier state again.
+
+### Only a run that does a note's work ends it
+
+A run lists its inputs in a note before it meets the cluster, and its files' names before it commits or publishes. Only runs that were in DIR before a run's first note count as earlier.
+
+Requiring every name from the listing on would refuse the usual cure for a damaged file, which is to take it out. So before the commit the same command may leave files out, if it has the same PATHs or shares a name.
+Looking whether an omitted input is still there would be more exact. But it needs paths in a file that anyone may read, and a retry may run on another machine.
+
+### A floor covers every id and every folder below
+
+Writers read the floors above them. An hour leaves its note and then reads the floor; a restatement raises the floor and then looks for notes. `forget` and `adopt` retire names or leave empty manifests where only one id is meant.
+
+A refused run used to take its note back, so that its hour passed for empty. It now keeps it if it is new there. A first try that was queued while its day was restated looks just the same, and stops readers until its note is forgotten. We chose that over a short count.
+
+### What leaves the same requests and files
+
+| The slip | The good use |
+|---|---|
+| A run fails before its commit, and is run again with only some of its files | It is run again without the damaged ones |
+| A file is delivered again under another name | Two machines or hours have files with equal bytes |
+| A retry that has `--revision 2 --overwrite` fills a folder that was deleted and forgotten | The user fills it on purpose. Its revision went with its log. |
+| `forget DIR`, after a folder below that was its own `--out` was deleted | That folder never was |
+
+### Tests
+
+`OverlappingRunsTest.whileTheStoreFailsAndUsersDeleteAndForget` adds requests that fail before or after they take effect, expiry, `rm -r` with `forget`, and `forget --id`. It fails on 0.5.0 at seed 13.
+`PublishingTest`, `NotesTest` and `FloorsTest` place a kill or a rival before every request of given histories; 42 of their first 45 tests fail on 0.5.0. `adopt` has only `AdoptionTest`, and is not in the random model.
+A store that garbles one field stands for a planted bug in each rule: the lost manifests, a note's names, and DIR's floor. All three are caught.
+
+The wider model found these in the first draft of the fix:
+
+- A run whose drafts had expired took a rival's manifest of the same name for its own, and exited with 0.
+- Another id took a name that a lost manifest had yet to fill, and lost it to that run's retry.
+- A `forget --id` that was refused late left its own note.
+- A killed restatement deleted the list by which an appended id finds its partitions. Revisions above 1 now look through the folders below.
+
 ## Before revisions
 
 Release 0.1.0 kept writers apart with locks, but let a part pass for the whole. Its readers listed a folder and glanced at the manifests' sizes. Eleven

@@ -1,0 +1,13 @@
+# A failed run could never be made good
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Its rerun was refused once a partition had been restated alone.
+
+**Cause.** Only DIR's owner passed over an outranked folder.
+
+**Fix.** So does the retry of a run that had surveyed it.
+
+**Test.** `FloorsTest.aFailedRunIsMadeGoodWithoutThePartitionThatWasRestatedSince`.
+
+**Cost.** None.

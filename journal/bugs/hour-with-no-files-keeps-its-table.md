@@ -1,0 +1,13 @@
+# An hour with no files kept its table
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Its withdrawn users were still counted.
+
+**Cause.** `bitmap` refused a finished output that has no files.
+
+**Fix.** It replaces its own output with an empty one.
+
+**Test.** `RestatedTablesTest.anHourThatIsRestatedToNoFilesLeavesTheCounts`.
+
+**Cost.** None.

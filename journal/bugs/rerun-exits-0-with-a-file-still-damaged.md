@@ -1,0 +1,13 @@
+# A rerun exited with 0 over a damaged file
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Its note was forgotten while it stalled. It published no file, and succeeded.
+
+**Cause.** A run with no drafts kept the earlier files if their sizes were right.
+
+**Fix.** It reads them for their checksums first.
+
+**Test.** `PublishingTest.aRerunThatHasLostItsDraftsDoesNotVouchForADamagedFile`.
+
+**Cost.** None.

@@ -27,7 +27,8 @@ final class Inquest {
         .flatMap(Inquest::answer)
         .filter(node -> node.cluster() == catalog.topology().cluster())
         .flatMap(node -> node.sightings().stream())
-        .filter(seen -> seen.dictionary() == dictionary && !catalog.knows(dictionary, seen.head()))
+        .filter(
+            seen -> seen.dictionary() == dictionary && !catalog.recalls(dictionary, seen.head()))
         .mapToLong(seen -> seen.head().size())
         .max()
         .orElse(0);

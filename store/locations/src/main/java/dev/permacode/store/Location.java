@@ -191,6 +191,14 @@ public interface Location {
   /** Removes the file, if it is there. */
   void delete() throws IOException;
 
+  /**
+   * The same, and where it may, also whatever a store keeps of deleted files, which slows its
+   * listings.
+   */
+  default void purge() throws IOException {
+    delete();
+  }
+
   /** For this folder, if the store has a way that is quicker than one draft after another. */
   default @Nullable ManyDrafts openForManyDrafts(boolean durable) throws IOException {
     return null;

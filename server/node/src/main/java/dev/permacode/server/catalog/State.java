@@ -1,6 +1,5 @@
 package dev.permacode.server.catalog;
 
-import dev.permacode.consensus.Archive;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Envelope;
@@ -44,7 +43,7 @@ final class State {
   volatile Topology topology =
       new Topology(Envelope.ANY_CLUSTER, 0, List.of(), List.of(), FormatLevel.newest());
 
-  volatile @Nullable Archive archive;
+  volatile @Nullable SealedReads archive;
 
   State(Supplier<Spool> newSpool) {
     this.newSpool = newSpool;

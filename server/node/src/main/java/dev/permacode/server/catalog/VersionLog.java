@@ -16,8 +16,10 @@ import dev.permacode.records.Command;
 import dev.permacode.records.Hold;
 import dev.permacode.records.SealedVersions;
 import dev.permacode.records.VersionRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
@@ -31,6 +33,8 @@ final class VersionLog {
   /** A record that is not sealed. */
   private record Recent(Head head, int loadIdHash, int weight, Supplier<byte[]> bytes) {}
 
+  private static final int SIZES_KEPT = 49;
+
   final RuleLog rules = new RuleLog();
   final SealedRecords sealed;
 
@@ -42,6 +46,7 @@ final class VersionLog {
 
   private final long[] shardDigests;
   private final long[] shardSizes;
+  private final Deque<Long> lastSizes = new ArrayDeque<>();
   private Lineage lineage;
   private long changedMillis;
   private Spool spool;
@@ -84,6 +89,13 @@ final class VersionLog {
       return spec.emptyHead();
     }
     return version > sealedCount() ? recent(version).head : sealed.read(version).version().head();
+  }
+
+  /** Of the last versions that this process has seen added, up to the head. */
+  long[] lastSizes() {
+    return LongStream.concat(
+            lastSizes.stream().mapToLong(Long::longValue), LongStream.of(head().size()))
+        .toArray();
   }
 
   long sealedCount() {
@@ -155,6 +167,10 @@ final class VersionLog {
   }
 
   void append(VersionRecord record) {
+    lastSizes.add(head().size());
+    if (lastSizes.size() == SIZES_KEPT) {
+      lastSizes.removeFirst();
+    }
     lineage = lineage.then(record.version());
     recent.add(
         new Recent(

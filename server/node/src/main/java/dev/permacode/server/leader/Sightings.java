@@ -108,7 +108,7 @@ final class Sightings {
 
   private List<Sighting> unknown(List<Sighting> seen) {
     return seen.stream()
-        .filter(each -> !catalog.knows(each.dictionary(), each.head()))
+        .filter(each -> !catalog.recalls(each.dictionary(), each.head()))
         .filter(each -> !catalog.topology().isDropped(each.dictionary(), each.head()))
         .toList();
   }

@@ -61,7 +61,7 @@ public final class LocationStore implements WitnessStore {
   @Override
   public void delete(String name) {
     try {
-      folder.resolve(name).delete();
+      folder.resolve(name).purge();
     } catch (IOException e) {
       throw failure("delete from", e);
     }

@@ -77,11 +77,15 @@ public final class Standing {
     for (Reached each : seen) {
       VersionSet versions = VersionSet.of(each.eras());
       if (seen.stream().allMatch(other -> versions.contains(other.head().toHead()))
-          && (catalog.knows(dictionary, each.head().toHead()) || isGivenUp(each))) {
+          && (isPartOf(each, dictionary) || isGivenUp(each))) {
         return each.eras();
       }
     }
     return List.of();
+  }
+
+  private boolean isPartOf(Reached seen, long dictionary) {
+    return seen.dictionary() == dictionary && catalog.recalls(dictionary, seen.head().toHead());
   }
 
   private static long[] resumptionsOf(Lineage lineage) {
@@ -97,7 +101,7 @@ public final class Standing {
   public Map<Long, Reached> furthestHeld(List<Reached> seen) {
     Map<Long, Reached> furthest = new LinkedHashMap<>();
     for (Reached each : seen) {
-      if (catalog.knows(each.dictionary(), each.head().toHead())) {
+      if (isPartOf(each, each.dictionary())) {
         furthest.merge(each.dictionary(), each, (one, other) -> one.isAsFarAs(other) ? one : other);
       }
     }
@@ -187,7 +191,7 @@ public final class Standing {
   private Optional<Fork> forkFrom(Reached seen, long heir, List<Reached> records) {
     Head theirs = seen.head().toHead();
     Lineage own = catalog.lineage(heir);
-    if (theirs.version() == 0 || catalog.knows(heir, theirs)) {
+    if (theirs.version() == 0 || isPartOf(seen, heir)) {
       return Optional.empty();
     }
     VersionSet known =
@@ -289,9 +293,7 @@ public final class Standing {
     }
     AlteredRule own = catalog.alteredRule(seen.dictionary());
     return (seen.rule().number() >= own.number() && !seen.rule().options().equals(own.options()))
-        || !((catalog.knows(seen.dictionary(), seen.head().toHead())
-                && !lacksNewName(seen)
-                && !lacksHold(seen))
+        || !((isPartOf(seen, seen.dictionary()) && !lacksNewName(seen) && !lacksHold(seen))
             || isGivenUp(seen));
   }
 
@@ -306,7 +308,7 @@ public final class Standing {
     if (!seen.isHeld() || catalog.hold(id).isPresent()) {
       return false;
     }
-    return catalog.knows(id, seen.head().toHead())
+    return isPartOf(seen, id)
         ? catalog.lineage(id).resumptions().stream()
             .noneMatch(it -> it.version() > seen.head().version())
         : !isGivenUp(seen);

@@ -1,5 +1,7 @@
 package dev.permacode.store.s3;
 
+import static software.amazon.awssdk.http.HttpStatusCode.BAD_REQUEST;
+import static software.amazon.awssdk.http.HttpStatusCode.FORBIDDEN;
 import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
 
 import dev.permacode.store.FileReplacedException;
@@ -21,6 +23,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -292,6 +295,35 @@ final class Bucket {
 
   void delete(String key) throws IOException {
     send(key, Bucket::isAbsent, s3 -> s3.deleteObject(it -> it.bucket(name).key(key)));
+  }
+
+  /** In a versioned bucket, it takes the key's versions too, unless the bucket forbids that. */
+  void purge(String key) throws IOException {
+    var deleted =
+        send(key, Bucket::isAbsent, s3 -> s3.deleteObject(it -> it.bucket(name).key(key)));
+    if (deleted != null && Boolean.TRUE.equals(deleted.deleteMarker())) {
+      send(
+          key,
+          e -> e.statusCode() == FORBIDDEN || e.statusCode() == BAD_REQUEST,
+          s3 -> deleteVersions(s3, key));
+    }
+  }
+
+  /** The markers go last, or the object would come back. */
+  private List<String> deleteVersions(S3Client s3, String key) {
+    var found =
+        s3.listObjectVersions(it -> it.bucket(name).prefix(key).encodingType(EncodingType.URL));
+    List<String> ids =
+        Stream.concat(
+                found.versions().stream()
+                    .filter(it -> it.key().equals(key))
+                    .map(it -> it.versionId()),
+                found.deleteMarkers().stream()
+                    .filter(it -> it.key().equals(key))
+                    .map(it -> it.versionId()))
+            .toList();
+    ids.forEach(id -> s3.deleteObject(it -> it.bucket(name).key(key).versionId(id)));
+    return ids;
   }
 
   /** Returns the upload's id. */

@@ -320,6 +320,11 @@ final class S3Location implements Location {
     bucket.delete(key);
   }
 
+  @Override
+  public void purge() throws IOException {
+    bucket.purge(key);
+  }
+
   /** Each may hold a few megabytes. */
   @Override
   public int requestsAtOnce() {

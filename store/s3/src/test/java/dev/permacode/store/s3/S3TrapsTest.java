@@ -452,4 +452,21 @@ final class S3TrapsTest {
     new Random(seed).nextBytes(bytes);
     return bytes;
   }
+
+  @Test
+  void aFileThatIsPurgedLeavesAVersionedBucketNothingToList() throws Exception {
+    minio.curl(
+        bucket + "?versioning=",
+        "-XPUT",
+        "-d",
+        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+    put("out/a");
+    put("out/ab");
+
+    file.purge();
+
+    assertThat(minio.curl(bucket + "?versions="))
+        .contains("<Key>out/ab<")
+        .doesNotContain("<Key>out/a<");
+  }
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The backfill took every folder with records, even if those were only another run's notes.
 
-**Fix.** It passes over a folder with no manifest and nothing of a lower revision.
+**Fix.** It passes over a folder with no manifest and nothing of a lower revision. The case held a HEAD that is no longer sent, so it was run holding the PUT of the same entry.
 
 **Test.** `FloorsTest.aBackfillLeavesAnHourThatHasOnlyBegun`.
 

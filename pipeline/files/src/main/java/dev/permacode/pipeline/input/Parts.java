@@ -87,7 +87,8 @@ final class Parts {
   private void addFrom(OutputFolder top, Revision revision) throws IOException {
     folders.add(top);
     for (ManifestName name : top.manifestNames(revision.idDigest())) {
-      if (name.revision() == revision.number()) {
+      // Adoption may have given a restated partition a higher revision than its DIR.
+      if (name.revision() <= revision.number()) {
         add(top.location(), top.read(name));
       }
     }

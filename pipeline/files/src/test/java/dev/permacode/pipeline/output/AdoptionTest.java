@@ -10,6 +10,10 @@ import org.junit.jupiter.api.Test;
 /** Hours that shared a folder before there were revisions. */
 final class AdoptionTest extends OneLake {
   private static final String RANDOM = new UUID(1, 1).toString();
+  private static final String FORGOTTEN =
+      """
+        "files":{},"removed_by":"forget",
+        "withdrawn":{"eu/a.txt":{"path":"","bytes":1,"whole":true,"fingerprint":""}}""";
 
   private void earlierManifest(String id, String fields) {
     String text =
@@ -64,11 +68,7 @@ final class AdoptionTest extends OneLake {
 
   @Test
   void aForgottenPartitionIsNotFilledAgainBeforeItsFolderIsAdopted() throws IOException {
-    earlierManifest(
-        "h1",
-        """
-        "files":{},"removed_by":"forget",
-        "withdrawn":{"eu/a.txt":{"path":"","bytes":1,"whole":true,"fingerprint":""}}""");
+    earlierManifest("h1", FORGOTTEN);
     refuse("a --out out/eu", "permacode adopt /lake/out");
     assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
     refuse("a --out out/eu", "at revision 2");
@@ -96,5 +96,16 @@ final class AdoptionTest extends OneLake {
     adopt();
     load("a=y --command export");
     assertHolds("a=y");
+  }
+
+  @Test
+  void aRestatedPartitionStillLacksItsPart() throws IOException {
+    earlierLoad("fixed", "eu/b");
+    store.objects.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace("\"parts\":1", "\"parts\":2").getBytes(UTF_8));
+    earlierManifest("h1", FORGOTTEN);
+    assertUnreadable("out/eu", "part 1/2");
+    assertThat(Adoption.adopt(lake.at("out")).revision()).isEqualTo(2);
+    assertUnreadable("out/eu", "part 1/2");
   }
 }

@@ -94,7 +94,7 @@ final class CodeColumnsTest extends Workbench {
   @Test
   void aSecondLoadDoesNotHideWhatTheFirstLacks() throws Exception {
     Files.delete(folder.resolve("once/a.csv"));
-    run("load", "once", "--column", "page", "--out", "x").failed(1, "incomplete", "a.csv");
+    run("load", "once", "--column", "page", "--out", "y").failed(1, "incomplete", "a.csv");
     run("encode", "once", "--column", "page", "--out", "x").failed(1, "incomplete", "a.csv");
     run("encode", "once", "--column", "page", "--out", "x", "--allow-incomplete").succeeded();
   }

@@ -8,16 +8,16 @@ import java.nio.file.AccessDeniedException;
  * A user may be shut out of the folders above and beside their input, which are then passed over.
  * But a store that is reloading its policies denies everything for a moment.
  */
-final class Denials {
+public final class Denials {
   @FunctionalInterface
-  interface Question<R> {
+  public interface Question<R> {
     R ask() throws IOException;
   }
 
   private Denials() {}
 
   /** A denial is believed only if it comes again after the store has answered for the input. */
-  static <R> R ask(Location input, Question<R> question, R ifShut) throws IOException {
+  public static <R> R ask(Location input, Question<R> question, R ifShut) throws IOException {
     try {
       return question.ask();
     } catch (AccessDeniedException perhapsPassing) {

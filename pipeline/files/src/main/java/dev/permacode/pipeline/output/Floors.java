@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.output;
 
+import dev.permacode.pipeline.input.Denials;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
@@ -7,7 +8,6 @@ import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ final class Floors {
           outer = outer.parent()) {
         LogEntry.State state = states.get(outer);
         if (state == null) {
-          state = stateOf(new OutputFolder(outer));
+          state = stateOf(new OutputFolder(outer), folder);
           states.put(outer, state);
         }
         found.add(new Above(outer, state));
@@ -43,13 +43,9 @@ final class Floors {
     return found;
   }
 
-  private static LogEntry.State stateOf(OutputFolder folder) throws IOException {
-    try {
-      if (!folder.hasRecords()) {
-        return LogEntry.State.NEW;
-      }
-    } catch (AccessDeniedException notThisUsers) {
-      // A bucket's policy may allow a prefix, and nothing above it.
+  private static LogEntry.State stateOf(OutputFolder folder, Location own) throws IOException {
+    // A bucket's policy may allow a prefix, and nothing above it.
+    if (!Denials.ask(own, folder::hasRecords, false)) {
       return LogEntry.State.NEW;
     }
     LogEntry.State state = folder.head().state();

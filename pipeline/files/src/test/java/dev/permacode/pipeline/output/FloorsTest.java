@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.store.LocalFile;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +46,19 @@ final class FloorsTest extends OneLake {
           assertThat(lake.plainFiles()).hasSize(1);
           return lives;
         });
+  }
+
+  @Test
+  void aPassingDenialHidesNoFloor() {
+    load("a --revision 2");
+    lake.actors.fault =
+        (_, target, _) -> {
+          if (target.toString().equals("/lake/out/_permacode")) {
+            lake.actors.fault = (_, _, _) -> {};
+            throw new AccessDeniedException(target.toString());
+          }
+        };
+    refuseAndMiss("b --out out/eu", "--revision 2");
   }
 
   @Test

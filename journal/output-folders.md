@@ -49,7 +49,7 @@ A new folder for each hour gives no such evidence.
 ### What it gave up
 
 - Two parts with a file of one name learn that after the commit, since a note has no names. The loser exits with 3, and passes once its input is renamed.
-- A partition that is deleted whole, or that a copy left out, is not missed.
+- A partition that was its own `--out`, and is deleted whole or left out of a copy, is not missed. [Any other is](bugs/copy-without-a-partition-passes-for-whole.md).
 - A failed replay of a finished hour stops readers until it is run again. Excusing it would take the guess that it had no late file.
 - Parts take turns at the log. A load on resident workers would have one entry for each folder.
 - The aim was 1,000 lines. The rule itself (`Change`, `FolderOutput`, `LogWriter`, `Notes`, `Destinations`) has 1,200, and the two packages 3,600, with `adopt`, `forget` and the reading of earlier manifests.

@@ -164,7 +164,7 @@ final class OutputTest extends Workbench {
     run("load", "raw").succeeded();
     run(command, "raw", "--out", "out").succeeded();
     Files.move(folder.resolve("out/dt=1"), folder.resolve("expired"));
-    assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("b\n");
+    run("decode", "out", "--out", "-").failed(1, "dt=1 is missing", "permacode forget");
 
     assertThat(cli.run("forget", "out/dt=2", "--json").json().get("files").asInt()).isZero();
     assertThat(cli.run("forget", "out/dt=1", "--json").json().get("files").asInt()).isOne();

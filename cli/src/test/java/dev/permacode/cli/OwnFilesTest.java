@@ -79,4 +79,26 @@ final class OwnFilesTest extends Workbench {
     cli.run(bitmap).failed(1, "--allow-incomplete");
     cli.run(bitmap, "--allow-incomplete").succeeded();
   }
+
+  @Test
+  void aLoadThatReachesNoWorkerIsMissedAndPartitionsCanBeRestated() throws Exception {
+    write("a/in/region=eu/a.txt", "ann\n");
+    write("b/in/region=us/b.txt", "bob\n");
+    run("load", "a/in", "--out", "shared/hour=7").succeeded();
+    List<Object> hour = List.of("a/in", "b/in", OWN, "--out", "shared/hour=8");
+    List<String> day = List.of("bitmap", "shared", "--out", "bits", "--json");
+    run("load", hour).failed(1, "the cluster lists 0");
+    cli.run(day).failed(1, "hour=8 is incomplete");
+
+    workers.start(1, "--root", "a", "--root", "shared");
+    workers.start(1, "--root", "b", "--root", "shared");
+    run("load", hour).succeeded();
+    assertThat(recordsIn("shared", "open")).isEmpty();
+    write("a/in/region=eu/a.txt", "ann\ncy\n");
+    run("load", hour, "--revision", 2).succeeded();
+    assertThat(cli.run(day).json().get("rows").asLong()).isEqualTo(4);
+
+    Files.move(folder.resolve("b/in/region=us"), folder.resolve("b/in/region=eu"));
+    run("load", hour, "--revision", 3).failed(1, "has no file for that folder");
+  }
 }

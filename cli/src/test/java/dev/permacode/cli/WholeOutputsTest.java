@@ -79,4 +79,27 @@ final class WholeOutputsTest extends Workbench {
       part.await().succeeded();
     }
   }
+
+  @Test
+  void aPartitionThatHasGoneIsMissedUntilItIsForgotten() throws Exception {
+    write("in/day=1/hour=7/a.txt", "ann\n");
+    write("in/day=2/hour=8/b.txt", "bob\n");
+    run("load", "in", "--out", "coded").succeeded();
+    shell("rm -r coded/day=2");
+    read("coded").failed(1, "day=2/hour=8", "permacode forget");
+    assertThat(rows("coded/day=1")).isOne();
+    cli.run("forget", "coded/day=2").succeeded();
+    assertThat(rows("coded")).isOne();
+  }
+
+  @Test
+  void twoDaysThatAreCopiedIntoOneFolderAreRefused() throws Exception {
+    for (String day : List.of("mon", "tue")) {
+      run("load", write(day + "/a.txt", day + "\n"), "--out", "coded/" + day).succeeded();
+      cli.run("bitmap", "coded/" + day, "--out", "bits/" + day).succeeded();
+      shell("mkdir -p all rows; cp -r bits/%1$s/* all; cp -r coded/%1$s/* rows".formatted(day));
+    }
+    cli.run("count", "all").failed(1, "two outputs were copied");
+    read("rows").failed(1, "two outputs were copied");
+  }
 }

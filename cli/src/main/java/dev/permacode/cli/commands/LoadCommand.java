@@ -16,8 +16,10 @@ import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.pipeline.worker.CommandsNote;
 import dev.permacode.pipeline.worker.OwnFilesLoad;
 import dev.permacode.pipeline.worker.Workers;
+import dev.permacode.store.Location;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -87,6 +89,7 @@ final class LoadCommand extends CodingCommand {
   private final long startNanos = System.nanoTime();
   private Duration beforeTask = Duration.ZERO;
   private boolean commitAsked;
+  private CommandsNote note = CommandsNote.NONE;
 
   LoadCommand(Exit exit) {
     this.exit = exit;
@@ -121,8 +124,17 @@ final class LoadCommand extends CodingCommand {
 
   @Override
   Closeable beginOutput() throws IOException {
+    Location out = output.folder();
+    if (ownFiles && out != null) {
+      note =
+          CommandsNote.leave(
+              out,
+              each -> output.requestOf(givenId, each),
+              expectedWorkers,
+              output.locationsOf(paths));
+    }
     return dryRun || ownFiles
-        ? () -> {}
+        ? note
         : output.begin(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
   }
 
@@ -165,6 +177,7 @@ final class LoadCommand extends CodingCommand {
                 terms,
                 output.folder(),
                 each -> output.requestOf(givenId, each),
+                note,
                 this::commit);
           }
           return new LoadTask(

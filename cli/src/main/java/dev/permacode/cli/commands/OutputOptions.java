@@ -126,16 +126,12 @@ final class OutputOptions {
       return () -> {};
     }
     folder =
-        FolderOutlet.begin(
-            place,
-            request,
-            paths.stream()
-                .filter(path -> !path.equals(PathOptions.STANDARD_STREAM))
-                .map(invocation::location)
-                .toList(),
-            started(),
-            new SystemScheduler());
+        FolderOutlet.begin(place, request, locationsOf(paths), started(), new SystemScheduler());
     return folder;
+  }
+
+  List<Location> locationsOf(List<String> paths) {
+    return PathOptions.locationsOf(paths, invocation);
   }
 
   /** The launcher tells, since a JVM may be slow to start, or be a worker's. */

@@ -94,16 +94,19 @@ final class PathOptions {
   /** Standard input is read twice, as any file is, so it is copied into {@code scratch}. */
   Opened open(List<String> paths, String standardInputStem, @Nullable String format, Path scratch)
       throws IOException, InterruptedException {
-    List<Location> locations =
-        paths.stream()
-            .filter(path -> !path.equals(STANDARD_STREAM))
-            .map(invocation::location)
-            .toList();
+    List<Location> locations = locationsOf(paths, invocation);
     NamelessFile copy = paths.contains(STANDARD_STREAM) ? copyStandardInput(scratch) : null;
     String name = standardInputStem + "." + Objects.requireNonNullElse(format, "txt");
     InputFile piped = copy == null ? null : InputFile.piped(name, new LocalFile(copy.path()));
     return new Opened(
         new Selection(locations, piped, format, hidden, allowIncomplete).expanded(), copy);
+  }
+
+  static List<Location> locationsOf(List<String> paths, Invocation invocation) {
+    return paths.stream()
+        .filter(path -> !path.equals(STANDARD_STREAM))
+        .map(invocation::location)
+        .toList();
   }
 
   private NamelessFile copyStandardInput(Path scratch) throws InterruptedException {

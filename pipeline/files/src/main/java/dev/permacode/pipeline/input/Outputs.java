@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +177,13 @@ final class Outputs {
       isRead |= run.names().stream().map(folder::resolve).anyMatch(files::contains);
     }
     // Its manifest is published last.
-    isRead |= head.entry().files().keySet().stream().map(folder::resolve).anyMatch(files::contains);
+    isRead |=
+        Stream.concat(
+                head.entry().files().keySet().stream(),
+                head.state().lostManifests().values().stream()
+                    .flatMap(lost -> lost.files().stream()))
+            .map(folder::resolve)
+            .anyMatch(files::contains);
     if (isRead) {
       manifests.forEach(manifest -> jobs.add(new Placed(folder, manifest)));
       unfinished.addAll(runs);
@@ -215,7 +222,7 @@ final class Outputs {
 
   boolean logsAreUnchanged() throws IOException {
     for (var head : heads.entrySet()) {
-      if (head.getKey().hasEntryAfter(head.getValue().number())) {
+      if (!head.getKey().isAt(head.getValue())) {
         return false;
       }
     }
@@ -343,6 +350,27 @@ final class Outputs {
 
     for (var folder : byFolder.entrySet()) {
       checkFiles(folder.getKey(), folder.getValue());
+      if (trees.containsKey(folder.getKey())) {
+        checkFoldersBelow(folder.getKey(), folder.getValue());
+      }
+    }
+  }
+
+  /** A copy that was cut short lacks them, and {@code forget} leaves a log in each. */
+  private void checkFoldersBelow(Location top, List<Manifest> manifests) throws IOException {
+    Set<String> seen = new HashSet<>();
+    for (Manifest manifest : manifests) {
+      if (manifest.place() instanceof Manifest.Revised place) {
+        for (String withSlash : place.folders()) {
+          String name = withSlash.substring(0, withSlash.length() - 1);
+          Location below = top.resolve(name);
+          if (seen.add(name)
+              && !outputFolders.contains(realFolder(below))
+              && new OutputFolder(below).lastNumber() == 0) {
+            throw missing(top, name);
+          }
+        }
+      }
     }
   }
 
@@ -359,8 +387,15 @@ final class Outputs {
 
   /** A copy that deletes nothing, as {@code rsync} makes, keeps the files of every revision. */
   private static void checkAgainstLog(
-      OutputFolder folder, OutputFolder.Head head, List<Manifest> manifests) {
+      OutputFolder folder, OutputFolder.Head head, List<Manifest> manifests) throws IOException {
+    // The parts of one load may be gathered so.
+    if (manifests.stream().allMatch(each -> each.job().parts() == 1) && folder.isMerged(head)) {
+      throw incomplete(
+          folder.location(),
+          "two outputs were copied into it, and one's files have replaced the other's (give each a folder of its own)");
+    }
     Set<String> lacking = new TreeSet<>(head.entry().manifests().keySet());
+    lacking.addAll(head.state().lostManifests().keySet());
     for (Manifest manifest : manifests) {
       if (manifest.place() instanceof Manifest.Revised) {
         lacking.removeIf(name -> answersFor(manifest, ManifestName.parse(name)));

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -58,7 +59,8 @@ public record Unfinished(
             .values()) {
       Note last = Collections.max(ofRun, Comparator.comparingInt(Note::serial));
       if (last.serial() != Note.FAILED
-          && last.revision() >= Math.max(floor, revisions.getOrDefault(last.idDigest(), 0L))) {
+          && last.revision() >= Math.max(floor, revisions.getOrDefault(last.idDigest(), 0L))
+          && !(ofRun.size() == 1 && hasFinished(folder, last))) {
         runs.add(
             new Unfinished(
                 folder,
@@ -71,6 +73,32 @@ public record Unfinished(
       }
     }
     return runs;
+  }
+
+  /**
+   * A request that was sent twice may bring a note back. But from its first manifest until it has
+   * published everything, a run has at least two notes in its DIR.
+   */
+  private static boolean hasFinished(OutputFolder folder, Note note) throws IOException {
+    Location dir = folder.location();
+    for (int up = 0; up < note.depth(); up++) {
+      dir = Objects.requireNonNullElse(dir.parent(), dir);
+    }
+    OutputFolder top = new OutputFolder(dir);
+    return hasManifestOf(note, folder)
+        && (note.depth() == 0 || hasManifestOf(note, top))
+        && top.notes().stream().filter(other -> other.run().equals(note.run())).count() < 2;
+  }
+
+  private static boolean hasManifestOf(Note note, OutputFolder folder) throws IOException {
+    for (ManifestName name : folder.manifestNames(note.idDigest())) {
+      if (name.revision() == note.revision()
+          && name.part().index() == note.part()
+          && folder.read(name).revised().run().equals(note.run())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Those of the releases before revisions. */

@@ -113,12 +113,10 @@ public record OutputFolder(Location location) {
     return number == 0 ? LogEntry.NONE : LogEntry.parse(file, bytesOf(file));
   }
 
-  /** By a listing, since NFS may go on saying that a name is absent. */
-  public boolean hasEntryAfter(long number) throws IOException {
-    return lastNumber() > number;
-  }
-
-  /** Whether that is still the last entry. A log that was deleted starts its numbers again. */
+  /**
+   * Whether that is still the last entry, by a listing, since NFS may go on saying that a name is
+   * absent. A log that was deleted starts its numbers again.
+   */
   public boolean isAt(Head seen) throws IOException {
     return lastNumber() == seen.number && entry(seen.number).run().equals(seen.entry.run());
   }
@@ -146,7 +144,29 @@ public record OutputFolder(Location location) {
     byte[] text = entry.text();
     // A request that is repeated may meet its own file, so only reading it back tells.
     var _ = file.create(audience, text);
-    return Arrays.equals(text, bytesOf(file));
+    boolean isOwn = Arrays.equals(text, bytesOf(file));
+    if (isOwn && needsSignature(entry)) {
+      var _ = area(LOG).resolve(signatureOf(number + 1, entry.run())).create(audience, new byte[0]);
+    }
+    return isOwn;
+  }
+
+  /** Runs with no id give their records the same names in every folder, so a copy replaces them. */
+  private static boolean needsSignature(LogEntry entry) {
+    String start = ManifestName.PREFIX + new Revision("", 1).idDigest();
+    return !entry.files().isEmpty()
+        && entry.manifests().keySet().stream().anyMatch(name -> name.startsWith(start));
+  }
+
+  private static String signatureOf(long number, String run) {
+    return "_" + number + "_by_" + run;
+  }
+
+  /** Whether another run has signed that entry too, in a folder that was copied to this one. */
+  public boolean isMerged(Head head) throws IOException {
+    return needsSignature(head.entry)
+        && area(LOG).list(signatureOf(head.number, "")).keySet().stream()
+            .anyMatch(name -> !name.equals(signatureOf(head.number, head.entry.run())));
   }
 
   private Location entryFile(long number) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,9 @@ final class Destinations {
     for (int index = 0; index < names.size(); index++) {
       byFolder.computeIfAbsent(belowOf(index), _ -> new TreeMap<>()).put(names.get(index), index);
     }
-    foldersOfJob = plan.namesOfJob().map(Manifest::folderOf).collect(toSet());
+    foldersOfJob =
+        Stream.concat(plan.namesOfJob().map(Manifest::folderOf), request.foldersOfParts().stream())
+            .collect(toSet());
   }
 
   /** A bitmap's name is its group, so no revision may change it. */

@@ -188,7 +188,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   /** For a run that may not write here, so that no reader is to wait for it. */
-  void withdraw() throws IOException {
+  public void withdraw() throws IOException {
     despiteInterrupt(notes::withdraw, writer);
   }
 

@@ -5,8 +5,13 @@ import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
 import java.util.Set;
 
-/** What a command line says about its output folder. */
-public record Request(String command, Revision revision, Part part, Set<Option> options) {
+/**
+ * What a command line says about its output folder.
+ *
+ * @param foldersOfParts those below DIR that the job's parts have files for, if the command knows
+ */
+public record Request(
+    String command, Revision revision, Part part, Set<Option> options, Set<String> foldersOfParts) {
   public enum Option {
     /** The files need not outlast a power failure. */
     NO_SYNC,
@@ -14,6 +19,14 @@ public record Request(String command, Revision revision, Part part, Set<Option> 
     APPEND,
     /** It may remove more than a restatement usually does, and other programs' files. */
     OVERWRITE
+  }
+
+  public Request(String command, Revision revision, Part part, Set<Option> options) {
+    this(command, revision, part, options, Set.of());
+  }
+
+  public Request withFoldersOfParts(Set<String> folders) {
+    return new Request(command, revision, part, options, folders);
   }
 
   /** With no id, at the first revision. */
@@ -40,6 +53,6 @@ public record Request(String command, Revision revision, Part part, Set<Option> 
   }
 
   Request at(long number) {
-    return new Request(command, new Revision(revision.id(), number), part, options);
+    return new Request(command, new Revision(revision.id(), number), part, options, foldersOfParts);
   }
 }

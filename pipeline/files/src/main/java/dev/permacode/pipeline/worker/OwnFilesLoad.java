@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public record OwnFilesLoad(
     LoadTask.Terms terms,
     @Nullable Location out,
     Function<Part, Request> requests,
+    CommandsNote note,
     LoadTask.Committer committer)
     implements Task<LoadTask.Result> {
 
@@ -54,13 +56,22 @@ public record OwnFilesLoad(
     List<WorkerStatus> listed =
         workers.listed().get().stream().sorted(Comparator.comparing(WorkerStatus::id)).toList();
 
-    Map<WorkerStatus, WorkerRequest.ReadOwn> parts = listed.isEmpty() ? Map.of() : partsOf(listed);
     try (Team team = Team.ofAll(listed, workers.client())) {
       means.progress().show("Reading");
       try {
-        gather(team, parts);
-        var _ =
-            onAll(team, worker -> worker.call(Objects.requireNonNull(parts.get(worker.listed))));
+        Set<String> folders = gather(team, listed.isEmpty() ? Map.of() : partsOf(listed, Set.of()));
+        Map<WorkerStatus, WorkerRequest.ReadOwn> parts = partsOf(listed, folders);
+        try {
+          var _ =
+              onAll(team, worker -> worker.call(Objects.requireNonNull(parts.get(worker.listed))));
+        } catch (PermacodeException e) {
+          // A worker that refuses has judged whether readers are to miss this load.
+          if (e.kind() != Kind.UNAVAILABLE) {
+            note.withdraw();
+          }
+          throw e;
+        }
+        note.withdraw();
       } catch (PermacodeException e) {
         throw new PermacodeException(
             Kind.INVALID,
@@ -93,8 +104,8 @@ public record OwnFilesLoad(
     }
   }
 
-  private Map<WorkerStatus, WorkerRequest.ReadOwn> partsOf(List<WorkerStatus> listed)
-      throws IOException {
+  private Map<WorkerStatus, WorkerRequest.ReadOwn> partsOf(
+      List<WorkerStatus> listed, Set<String> folders) throws IOException {
     Selection files = coding.selection();
     List<Batch.Subject> targets = Batch.Subject.of(coding.targets());
     List<WorkerRequest.OwnPath> paths = new ArrayList<>();
@@ -126,12 +137,14 @@ public record OwnFilesLoad(
               terms,
               out == null
                   ? null
-                  : new WorkerRequest.OwnOutput(Locations.fullName(out), requests.apply(part))));
+                  : new WorkerRequest.OwnOutput(
+                      Locations.fullName(out), requests.apply(part).withFoldersOfParts(folders))));
     }
     return parts;
   }
 
-  private void gather(Team team, Map<WorkerStatus, WorkerRequest.ReadOwn> parts)
+  /** Returns the folders that the parts of a restatement have files for. */
+  private Set<String> gather(Team team, Map<WorkerStatus, WorkerRequest.ReadOwn> parts)
       throws IOException, InterruptedException {
     try {
       if (parts.size() != expected) {
@@ -140,8 +153,9 @@ public record OwnFilesLoad(
                 .formatted(expected, parts.size()));
       }
       meetNewestVersions();
-      checkAllAreRead(team, parts);
+      List<WorkerReply.Chosen> choices = shareOutPaths(team, parts);
       awaitPlaces(team);
+      return choices.stream().flatMap(it -> it.folders().stream()).collect(Collectors.toSet());
     } catch (PermacodeException e) {
       // Or the folders' readers would not miss this load.
       Parallel.forEach(
@@ -151,7 +165,8 @@ public record OwnFilesLoad(
     }
   }
 
-  private static void checkAllAreRead(Team team, Map<WorkerStatus, WorkerRequest.ReadOwn> parts)
+  private static List<WorkerReply.Chosen> shareOutPaths(
+      Team team, Map<WorkerStatus, WorkerRequest.ReadOwn> parts)
       throws IOException, InterruptedException {
     List<WorkerReply.Chosen> choices =
         onAll(
@@ -170,6 +185,7 @@ public record OwnFilesLoad(
     for (WorkerRequest.OwnPath path : unread) {
       throw PermacodeException.invalid(path.given() + " is under no worker's --root.");
     }
+    return choices;
   }
 
   /** A worker that can't is passed over, since the load's own failure is the one to report. */

@@ -5,7 +5,10 @@ import dev.permacode.client.Load;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.input.Unfinished;
+import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.Progress;
@@ -16,6 +19,8 @@ import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
@@ -69,9 +74,7 @@ final class OwnPart implements LoadTask.Committer {
       throws IOException, InterruptedException {
     List<Location> paths = pathsOf(request, roots);
     try (FolderOutlet outlet = beginOutput(request, paths, roots)) {
-      Selection files =
-          new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete())
-              .expanded();
+      Selection files = selectionOf(request, paths);
       Coding coding =
           new Coding(
               outlet == null ? files : outlet.asReader(files),
@@ -94,10 +97,25 @@ final class OwnPart implements LoadTask.Committer {
   }
 
   static WorkerReply choose(WorkerRequest.ReadOwn request, Guard roots) throws IOException {
-    if (!pathsOf(request, roots).isEmpty() && request.output() != null) {
-      var _ = roots.locate(request.output().folder());
+    List<Location> paths = pathsOf(request, roots);
+    Set<String> folders = new TreeSet<>();
+    WorkerRequest.OwnOutput output = request.output();
+    if (!paths.isEmpty() && output != null) {
+      String writer =
+          Unfinished.writerOf(output.request().command(), roots.locate(output.folder()).real());
+      if (output.request().revision().number() > 1) {
+        Inputs.ofValuesOrNone(selectionOf(request, paths).readBy(writer), request.part())
+            .files()
+            .forEach(file -> folders.add(Manifest.folderOf(file.name())));
+      }
     }
-    return new WorkerReply.Chosen(meantHere(request, roots));
+    return new WorkerReply.Chosen(meantHere(request, roots), folders);
+  }
+
+  private static Selection selectionOf(WorkerRequest.ReadOwn request, List<Location> paths)
+      throws IOException {
+    return new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete())
+        .expanded();
   }
 
   private static List<WorkerRequest.OwnPath> meantHere(WorkerRequest.ReadOwn request, Guard roots)

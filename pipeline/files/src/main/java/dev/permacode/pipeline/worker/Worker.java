@@ -169,7 +169,7 @@ public final class Worker implements AutoCloseable {
         end(call.job());
         yield new WorkerReply.Joined(false, 0);
       }
-      // These two are quick, and so need no place.
+      // These two read no rows, and so need no place.
       case WorkerRequest.ChooseOwn choose -> OwnPart.choose(choose.part(), guardFor(call, caller));
       case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), guardFor(call, caller));
       case WorkerRequest.End _ -> {

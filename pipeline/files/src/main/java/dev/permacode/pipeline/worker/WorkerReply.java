@@ -10,6 +10,7 @@ import dev.permacode.pipeline.tasks.LoadTask;
 import dev.permacode.records.BackupManifest;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link WorkerRequest}. */
@@ -32,8 +33,8 @@ sealed interface WorkerReply {
   /** A worker has no place while other jobs take its memory. See {@link Activity#count}. */
   record Joined(boolean hasPlace, long activity) implements WorkerReply {}
 
-  /** The PATHs that the worker will read. */
-  record Chosen(List<WorkerRequest.OwnPath> paths) implements WorkerReply {}
+  /** The PATHs that the worker will read, and in a restatement its files' folders. */
+  record Chosen(List<WorkerRequest.OwnPath> paths, Set<String> folders) implements WorkerReply {}
 
   /** A receipt for each dictionary, and counts for each target. */
   record Delivered(Map<String, Receipt> receipts, List<Coder.RowCounts> counts)

@@ -276,7 +276,7 @@ final class FoldersTest {
     Files.setPosixFilePermissions(input, PosixFilePermissions.fromString(mode));
     write("in/open.txt", "2\n");
     assertThat(modesOfAnOutputOf(input.getParent()))
-        .hasSize(4)
+        .hasSize(5)
         .contains(mode)
         .allMatch(each -> each.endsWith("---") && each.substring(3).matches(others));
   }
@@ -287,7 +287,7 @@ final class FoldersTest {
     String usual = PosixFilePermissions.toString(Files.getPosixFilePermissions(input));
     Files.setPosixFilePermissions(input, PosixFilePermissions.fromString("rwxrwxrwx"));
     Files.setPosixFilePermissions(input.getParent(), PosixFilePermissions.fromString("rwx------"));
-    assertThat(modesOfAnOutputOf(input)).filteredOn(usual::equals).hasSize(3);
+    assertThat(modesOfAnOutputOf(input)).filteredOn(usual::equals).hasSize(4);
   }
 
   @Test

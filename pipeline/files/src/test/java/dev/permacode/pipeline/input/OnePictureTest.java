@@ -8,6 +8,8 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.manifest.Note;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Request;
@@ -75,21 +77,25 @@ final class OnePictureTest {
         direct.resolve(out), Request.of("bitmap"), List.of(), new SystemScheduler());
   }
 
-  private BitmapTask.Result bitmap(String out, String... groups) throws Exception {
+  private void bitmap(String out, String... groups) throws Exception {
+    try (FolderOutlet outlet = begin(out)) {
+      bitmap(outlet, groups);
+    }
+  }
+
+  private void bitmap(FolderOutlet outlet, String... groups) throws Exception {
     Path input =
         Files.writeString(
             folder.resolve("a.csv"), "g,code\n" + String.join(",1\n", groups) + ",1\n");
-    try (FolderOutlet outlet = begin(out)) {
-      return run(
-          new BitmapTask(
-              Selection.of(new LocalFile(input)),
-              "code",
-              List.of("g"),
-              ReadOptions.DEFAULT,
-              Merging.DEFAULT,
-              BitmapFormat.ROARING,
-              outlet));
-    }
+    run(
+        new BitmapTask(
+            Selection.of(new LocalFile(input)),
+            "code",
+            List.of("g"),
+            ReadOptions.DEFAULT,
+            Merging.DEFAULT,
+            BitmapFormat.ROARING,
+            outlet));
   }
 
   private <R> R run(Task<R> task) throws Exception {
@@ -222,5 +228,18 @@ final class OnePictureTest {
     direct.resolve("in/7/_temporary/0/b.csv").delete();
     assertThat(Inputs.ofCodes(select("in/*")).files()).hasSize(1);
     assertThat(Inputs.ofCodes(select("in")).files()).hasSize(1);
+  }
+
+  @Test
+  void aLateCopyOfANoteStopsNoReader() throws Exception {
+    try (FolderOutlet outlet = begin("bits")) {
+      OutputFolder out = new OutputFolder(direct.resolve("bits"));
+      Note first = out.notes().getFirst();
+      bitmap(outlet, "a");
+      out.write(first);
+      assertThat(read(select("bits"))).hasSize(1);
+      out.write(first.at(0, 1));
+      assertThatThrownBy(() -> read(select("bits"))).hasMessageContaining("has not finished");
+    }
   }
 }

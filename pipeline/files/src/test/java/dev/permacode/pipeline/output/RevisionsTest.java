@@ -146,7 +146,7 @@ final class RevisionsTest extends OneLake {
   void soDoesAForgottenPartition() throws IOException {
     load("eu/a us/b");
     delete("out/eu/");
-    assertHolds("us/b");
+    assertUnreadable("out", "eu is missing", "permacode forget");
     assertThat(forgetting.deleted(lake.at("out"))).isOne();
     assertThat(forgetting.deleted(lake.at("out"))).isZero();
     refuse("eu/c us/b", "out/eu", "forgotten");
@@ -250,5 +250,19 @@ final class RevisionsTest extends OneLake {
   })
   void noTwoRevisionsShareAName(String input, long revision, String output) {
     assertThat(new Revision("", revision).nameFor(input)).isEqualTo(output);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartitionThatIsDeletedAndRestatedAwayCanBeForgotten(boolean isDeletedFirst)
+      throws IOException {
+    load("eu/a us/b");
+    if (isDeletedFirst) {
+      delete("out/eu/");
+    }
+    load("us/b --revision 2 --overwrite");
+    store.objects.keySet().removeIf(key -> key.startsWith("/lake/out/eu/"));
+    var _ = forgetting.deleted(lake.at("out/eu"));
+    assertHolds("us/b");
   }
 }

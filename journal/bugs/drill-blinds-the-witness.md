@@ -6,7 +6,7 @@
 
 **Cause.** Those addresses had been set apart for good.
 
-**Fix.** As for [the stalled original](stalled-original-gives-codes-again.md). Stored lists are ignored. The rehearsal now stops the original, so the tester's case was rerun with a `resume` of that added.
+**Fix.** As for [the stalled original](stalled-original-gives-codes-again.md). A fresh copy inherits no [stored list](upgrade-stops-a-cluster-that-once-had-a-drill.md). The rehearsal now stops the original, so the tester's case was rerun with a `resume` of that added.
 
 **Test.** `WitnessMemoryTest.aRehearsalAtTheStandbysAddressesHidesNothingFromARealRestore`.
 

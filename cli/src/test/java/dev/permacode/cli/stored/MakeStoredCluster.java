@@ -22,6 +22,7 @@ import dev.permacode.records.PackDirectory;
 import dev.permacode.records.StoredSlab;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,7 +58,7 @@ final class MakeStoredCluster extends Workbench {
               "--node-memory",
               "512m",
               "--witness",
-              folder.resolve("outputs/witness"))
+              Files.createDirectories(folder.resolve("outputs/witness")))
           .succeeded();
       cli = cluster.cli(folder);
       cli.run("create", "users", "--as", "bytes", "--shards", 3, new Model().createOptions())

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param lost what earlier entries said, and the catalog lacks or has forked from. It is carried on
  *     until an operator has given it up.
- * @param apart only from format 4, which passed over these relatives' entries. It is ignored.
+ * @param apart relatives that format 4 set apart, and the ids of their entries. No more are added.
  * @param replaces the ids of the entries that its writer had just listed
  * @param deleted the ids of some entries that had been deleted before that listing
  */
@@ -18,8 +18,8 @@ public record WitnessEntry(
     @Tag(3) long[] apart,
     @Tag(value = 4, since = 5) long[] replaces,
     @Tag(value = 5, since = 5) long[] deleted) {
-  public WitnessEntry(List<Reached> dictionaries, List<Reached> lost) {
-    this(dictionaries, lost, new long[0], new long[0], new long[0]);
+  public WitnessEntry(List<Reached> dictionaries, List<Reached> lost, long[] apart) {
+    this(dictionaries, lost, apart, new long[0], new long[0]);
   }
 
   public WitnessEntry after(long[] listed, long[] deletedBefore) {
@@ -62,6 +62,11 @@ public record WitnessEntry(
           true,
           isHeld,
           isFreshRestore);
+    }
+
+    /** Whether another system may still be giving codes under its name. */
+    public boolean isMovingIn() {
+      return isHeld && !isFreshRestore;
     }
 
     /** Of two that are in one history. */

@@ -167,4 +167,19 @@ class HoldsAndStopsTest extends OperatedCluster {
     call(Permacode::resumeWithNothingLost);
     assertThat(load("live", "x")).isEqualTo(1);
   }
+
+  @Test
+  void anErasureIsNotDoneWhileADroppedOriginalKeepsTheValue() {
+    load(IDS, "secret");
+    backUp(IDS);
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "banana");
+    restore(old);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+
+    assertThat(catchThrowable(() -> erase("secret"))).hasMessageContaining("dropped");
+    call(it -> it.resume(IDS, 2));
+    erase("secret");
+  }
 }

@@ -9,13 +9,18 @@ import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.records.Frame;
+import dev.permacode.records.WitnessEntry;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The witness forgets nothing and infers nothing, and what it can't read is not absent. */
 class WitnessMemoryTest extends OperatedCluster {
@@ -279,5 +284,89 @@ class WitnessMemoryTest extends OperatedCluster {
     bare.call(it -> it.resume(IDS, 1));
     bare.erase("secret");
     assertThat(bare.load(IDS, "apple")).isEqualTo(2);
+  }
+
+  @Test
+  void aLostHoldPassesToTheDictionaryThatHasTheName() {
+    List<Drive.Image> old = scene.copyDisks();
+    call(it -> it.drop(IDS));
+    create(IDS);
+    call(it -> importPair(it, IDS, "apple", 2));
+    restore(old);
+
+    call(it -> it.resume(IDS, 2));
+    assertThat(stateOf(IDS)).isEqualTo(State.HELD);
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "banana")).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreIntoAnEmptiedCatalogTakesTheImportOfLaterCodes(boolean isMoreLost) {
+    call(it -> it.drop(IDS));
+    List<Drive.Image> empty = scene.copyDisks();
+    create("lost");
+    load("lost", "apple");
+    backUp("lost");
+    load("lost", "banana");
+    if (isMoreLost) {
+      create("other");
+    }
+    restore(empty);
+    restoreBackupAs("lost");
+    assertThat(stateOf("lost")).isEqualTo(isMoreLost ? State.STOPPED : State.HELD);
+    if (isMoreLost) {
+      call(it -> it.resume("lost", 1));
+    }
+
+    assertThat(failure(Kind.INVALID, it -> it.resume("lost"))).contains("up to 2");
+    call(it -> importPair(it, "lost", "banana", 2));
+    call(it -> it.resume("lost"));
+    assertThat(load("lost", "banana")).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyThatFormat4SetApartCountsOnlyOnceItsAddressesAreRestoredAgain() {
+    List<Drive.Image> monday = scene.copyDisks();
+    List<Host> originals = List.copyOf(cluster.hosts());
+    originals.forEach(Host::losePower);
+    List<String> before = entries();
+    Scene.Client drill = startAt("m", monday);
+    drill.call(Permacode::resumeWithNothingLost);
+    drill.call(it -> load(it, IDS, "drill"));
+    cluster.hosts().stream().filter(it -> !originals.contains(it)).toList().forEach(Host::retire);
+    TreeMap<String, byte[]> drills = new TreeMap<>();
+    entries().stream()
+        .filter(it -> !before.contains(it))
+        .forEach(it -> drills.put(it, cluster.witness.files().remove(it)));
+    originals.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    originals.forEach(Host::losePower);
+    setApartAsFormat4Did(Long.parseUnsignedLong(drills.firstKey().substring(0, 16), 16));
+    cluster.witness.files().putAll(drills);
+
+    for (long code = 3; code <= 4; code++) {
+      restore(scene.copyDisks());
+      assertThat(load(IDS, "value-" + code)).isEqualTo(code);
+    }
+    cluster.witness.files().keySet().removeAll(drills.keySet());
+    startAt("m", scene.copyDisks()).call(it -> it.resume(IDS, 4));
+    call(Permacode::status);
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+  }
+
+  private void setApartAsFormat4Did(long relative) {
+    for (String name : entries()) {
+      WitnessEntry own = Frame.decode(WitnessEntry.class, cluster.witness.files().get(name), name);
+      cluster
+          .witness
+          .files()
+          .put(
+              name,
+              Frame.encode(
+                  WitnessEntry.class,
+                  new WitnessEntry(own.dictionaries(), own.lost(), new long[] {relative})));
+    }
   }
 }

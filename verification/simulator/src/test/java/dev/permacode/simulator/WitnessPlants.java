@@ -32,12 +32,11 @@ final class WitnessPlants {
           new Plant(
               "the witness is not read again after a write",
               "test WitnessTest ofTwoHistoriesThatBothRunOnlyOneConfirmsACode",
-              new Edit(
-                  ROUND, "files.read(cluster, origin).namesWithKin().equals(expected)", "true")),
+              new Edit(ROUND, "after.namesWithKin().equals(expected)", "true")),
           new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
-              new Edit(ROUND, "entryAfter(seen, lost)", "entryAfter(seen, List.of())")),
+              new Edit(ROUND, "entryAfter(apart, lost)", "entryAfter(apart, List.of())")),
           new Plant(
               "a catalog that is not vouched for abandons a load",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",

@@ -14,7 +14,7 @@ public final class LostHistory {
 
   /** The evidence for a dictionary that is created while no other can be resumed. */
   public static final String BORN_STOPPED =
-      "It was created while every other dictionary was stopped or lost. Unless it takes the place of one that the catalog has lost, its highest code is 0.";
+      "It was created while every other dictionary was stopped or lost. Unless it takes the place of one that the catalog has lost, its highest code is 0. A restored backup can be resumed after its own size, and then stays held for an import.";
 
   /** The evidence for every dictionary, once an operator has had one go on without the witness. */
   public static final String WITNESS_REPLACED =

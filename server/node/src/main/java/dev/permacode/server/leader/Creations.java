@@ -71,7 +71,9 @@ final class Creations {
               : wanted.withShards(Placer.defaultShards(Math.max(members.size(), eligible.size())));
       Layout layout = Placer.initial(spec, members);
       boolean startsStopped =
-          lacksWitness || !stopped.isEmpty() || witness.lossOfEveryDictionary().isPresent();
+          lacksWitness
+              || !stopped.isEmpty()
+              || witness.hasLostEveryDictionaryBesides(spec.origin());
       shardRoom.admit(layout, () -> add(command.apply(layout), startsStopped));
       pulses.hurry();
     }

@@ -86,7 +86,12 @@ final class Resumptions {
           Math.max(
               closure.map(Closure::highestCode).orElse(0L),
               pulses.sightings.highestLostCode(dictionary));
-      LostHistory.requireAbove(Math.max(highest, elsewhere.highestCode()), request.name(), after);
+      // A restore that stays held may yet import their codes. The end of its hold answers for them.
+      boolean staysAFreshRestore = !endsHold && catalog.restoredRule(dictionary).isPresent();
+      LostHistory.requireAbove(
+          Math.max(highest, staysAFreshRestore ? 0 : elsewhere.highestCode()),
+          request.name(),
+          after);
       LostHistory.requireSizeCovered(request, layout.spec(), before.head());
       if (!lostRules.isEmpty() && !request.oldRule()) {
         throw LostHistory.ruleRefusal(request.name(), lostRules, catalog.alteredRule(dictionary));

@@ -330,6 +330,7 @@ final class WitnessKeeper {
 
   /** Those that are dropped or lost, and for a fresh restore those of any cluster. */
   Incarnations incarnationsBesides(DictionarySpec spec) {
+
     Incarnations all = Incarnations.besides(spec, round.carried(), catalog.topology().dropped());
     WitnessFiles files = witness.files().orElse(null);
     if (files != null && catalog.restoredRule(spec.id()).isPresent()) {
@@ -348,8 +349,8 @@ final class WitnessKeeper {
   }
 
   /** By the last check. */
-  Optional<String> lossOfEveryDictionary() {
-    return round.lossOfEveryDictionary();
+  boolean hasLostEveryDictionaryBesides(long origin) {
+    return round.lossOfEveryDictionary().anyMatch(it -> it.origin() != origin);
   }
 
   /** Tries the witness first, since an idle leader doesn't. */
@@ -359,7 +360,10 @@ final class WitnessKeeper {
     }
     Outcome outcome = check();
     ClusterStatus all = status.get().withWitness(outcome.state(), outcome.trouble());
-    return lossOfEveryDictionary()
+    return round
+        .lossOfEveryDictionary()
+        .findFirst()
+        .map(round::evidenceOf)
         .map(loss -> all.withWitness(outcome.state(), LostHistory.withNoDictionary(loss)))
         .orElse(all);
   }

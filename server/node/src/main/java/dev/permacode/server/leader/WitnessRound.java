@@ -9,6 +9,7 @@ import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.LateWrites;
+import dev.permacode.server.witness.SetApart;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
@@ -77,7 +78,8 @@ final class WitnessRound {
     long identity = catalog.witness();
     long origin = witness.originOf(catalog);
     while (true) {
-      Contents before = files.readWithSoundKin(cluster, origin);
+      SetApart apart = SetApart.in(files.readWithSoundKin(cluster, origin), identity);
+      Contents before = apart.rest();
       List<String> late = LateWrites.among(before);
       if (!late.isEmpty()) {
         late.forEach(files::delete);
@@ -96,7 +98,7 @@ final class WitnessRound {
         tell.accept(standing.furthestHeld(before.reached()));
         return true;
       }
-      WitnessEntry entry = goesOn ? entryAfter(seen, lost) : withDropsAlone(before);
+      WitnessEntry entry = goesOn ? entryAfter(apart, lost) : withDropsAlone(apart);
       if (!office.isHeld()) {
         // A state that is being rebuilt is old, and the lead is given up before that begins.
         throw PermacodeException.unavailable("This node no longer leads the catalog.");
@@ -112,7 +114,8 @@ final class WitnessRound {
               catalog.mayUseFormat(5) ? lateWrites.stamp(entry, before) : entry);
       Set<String> expected = before.namesWithKin();
       expected.add(own);
-      if (files.read(cluster, origin).namesWithKin().equals(expected)) {
+      Contents after = SetApart.in(files.read(cluster, origin), identity).rest();
+      if (after.namesWithKin().equals(expected)) {
         if (identity == 0 && witness.isNamed()) {
           adopt(files, cluster);
         }
@@ -127,12 +130,19 @@ final class WitnessRound {
     }
   }
 
-  private WitnessEntry entryAfter(List<Reached> seen, List<Reached> lost) {
+  private WitnessEntry entryAfter(SetApart before, List<Reached> lost) {
+    List<Reached> seen = before.rest().reachedWithKin();
+    List<Reached> own = before.rest().reached();
     List<Reached> reached =
         standing.toReplace(seen).stream().filter(it -> fork(it.dictionary()).isEmpty()).toList();
     // One that was dropped since the judgement is in neither list yet.
     Stream<Reached> dropped = seen.stream().filter(standing::isDropped).map(Reached::asDropped);
-    return new WitnessEntry(reached, lastOfEach(Stream.concat(lost.stream(), dropped)));
+    // A relative's entry stays, and an operator who removes it must be rid of its fork.
+    Stream<Reached> kept =
+        Stream.concat(
+            lost.stream().filter(it -> fork(it.dictionary()).isEmpty()),
+            own.stream().filter(it -> fork(it.dictionary()).isPresent()));
+    return new WitnessEntry(reached, lastOfEach(Stream.concat(kept, dropped)), before.ids());
   }
 
   /** The drop of a stopped dictionary is put aside along with its catalog. Any other is final. */
@@ -143,7 +153,8 @@ final class WitnessRound {
   }
 
   /** Says nothing new of the stopped dictionaries. */
-  private WitnessEntry withDropsAlone(Contents before) {
+  private WitnessEntry withDropsAlone(SetApart apart) {
+    Contents before = apart.rest();
     Collection<WitnessEntry> entries = before.entries().values();
     Stream<Reached> dropped =
         before.reached().stream().filter(this::isDroppedSince).map(Reached::asDropped);
@@ -152,7 +163,8 @@ final class WitnessRound {
             .flatMap(it -> it.dictionaries().stream())
             .filter(it -> !isDroppedSince(it))
             .toList(),
-        lastOfEach(Stream.concat(entries.stream().flatMap(it -> it.lost().stream()), dropped)));
+        lastOfEach(Stream.concat(entries.stream().flatMap(it -> it.lost().stream()), dropped)),
+        apart.ids());
   }
 
   /** The newest version that this leader has tried to write. A write that fails may have landed. */
@@ -193,7 +205,7 @@ final class WitnessRound {
     List<Reached> owed = seen.stream().filter(this::isOwed).toList();
     owed.forEach(this::noteHighestCode);
     sightings.hearRules("the witness", lost.stream().map(it -> it.rule().toAlteredRule()).toList());
-    lost.forEach(this::bringBackHold);
+    owed.forEach(this::bringBackHold);
     forks.forEach(this::stopAll);
     gone = lastOfEach(seen.stream().flatMap(each -> toCarry(each, owed.contains(each))));
     return gone;
@@ -213,8 +225,14 @@ final class WitnessRound {
   }
 
   private void bringBackHold(Reached lost) {
-    if (catalog.has(lost.dictionary()) && standing.lacksHold(lost)) {
-      office.propose(new Command.HoldLoads(new Hold(lost.dictionary(), Holds.IMPORTED)));
+    for (long heir : standing.heirsOf(lost)) {
+      boolean lacksIt =
+          heir == lost.dictionary()
+              ? standing.lacksHold(lost)
+              : lost.isMovingIn() && standing.claimsName(lost) && catalog.hold(heir).isEmpty();
+      if (lacksIt) {
+        office.propose(new Command.HoldLoads(new Hold(heir, Holds.IMPORTED)));
+      }
     }
   }
 
@@ -261,7 +279,7 @@ final class WitnessRound {
     }
   }
 
-  private String evidenceOf(Reached lost) {
+  String evidenceOf(Reached lost) {
 
     return "The catalog has lost committed history: the witness %s has seen %s '%s', with codes up to %d."
         .formatted(witness, whatIsLost(lost), lost.name(), lost.head().size());
@@ -279,11 +297,9 @@ final class WitnessRound {
   }
 
   /** By the last round: a loss that no dictionary is left to be stopped for. */
-  Optional<String> lossOfEveryDictionary() {
+  Stream<Reached> lossOfEveryDictionary() {
     return losses.stream()
-        .filter(it -> catalog.topology().layouts().isEmpty() && standing.lacks(it))
-        .findFirst()
-        .map(this::evidenceOf);
+        .filter(it -> catalog.topology().layouts().isEmpty() && standing.lacks(it));
   }
 
   List<Reached> carried() {

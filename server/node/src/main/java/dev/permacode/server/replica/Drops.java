@@ -8,6 +8,8 @@ import dev.permacode.core.protocol.Topology;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Deletes the files of dictionaries that the catalog lists as dropped (R8). */
 final class Drops {
@@ -37,12 +39,29 @@ final class Drops {
     for (Dropped each : due) {
       long id = each.dictionary();
       if (seen.stream().allMatch(it -> it.dictionary() != id || each.covers(id, it.head()))) {
-        String prefix = "%016x".formatted(id);
-        files.stream().filter(name -> name.startsWith(prefix)).forEach(machine.disk()::delete);
+        filesOf(each, files).forEach(machine.disk()::delete);
         machine.seenVersions().forgetAllOf(id);
       }
     }
     cleared = due;
     nextLook.restart();
+  }
+
+  /** Why an erasure from a restored dictionary can't be done here yet. */
+  static Optional<String> keptOriginalOf(Machine machine, long restored) {
+    Topology topology = machine.membership().topology();
+    long origin = topology.layout(restored).spec().origin();
+    return topology.dropped().stream()
+        .filter(it -> it.origin() == origin)
+        .flatMap(it -> filesOf(it, machine.disk().list()))
+        .findAny()
+        .map(
+            _ ->
+                "It has the files of the dropped dictionary that this one was restored from. Those of a stopped one stay until some dictionary takes loads, so resume this one.");
+  }
+
+  private static Stream<String> filesOf(Dropped dropped, Collection<String> files) {
+    String prefix = "%016x".formatted(dropped.dictionary());
+    return files.stream().filter(name -> name.startsWith(prefix));
   }
 }

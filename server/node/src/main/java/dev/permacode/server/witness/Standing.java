@@ -260,7 +260,7 @@ public final class Standing {
         && namesakeOf(seen)
             .noneMatch(
                 heir ->
-                    seen.head().version() == 0
+                    (seen.head().version() == 0 && !seen.isMovingIn())
                         || catalog.lineage(heir).isResumedAfter(seen.head().size()));
   }
 

@@ -107,7 +107,7 @@ public final class WitnessFiles {
         .toList();
   }
 
-  private static long clusterOf(String name) {
+  static long clusterOf(String name) {
     return HexFormat.fromHexDigitsToLong(name, 0, 16);
   }
 

@@ -123,8 +123,9 @@ public final class WitnessWatch {
           () -> {
             try {
               long cluster = consensus.identity();
-              fresh.complete(
-                  files.readWithSoundKin(cluster, witness.originOf(catalog)).reachedWithKin());
+              WitnessFiles.Contents all =
+                  files.readWithSoundKin(cluster, witness.originOf(catalog));
+              fresh.complete(SetApart.in(all, catalog.witness()).rest().reachedWithKin());
             } catch (RuntimeException e) {
               fresh.completeExceptionally(e);
             }

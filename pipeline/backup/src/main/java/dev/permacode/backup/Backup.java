@@ -31,6 +31,9 @@ public final class Backup {
   final List<VersionRecord> versions;
   final Head head;
 
+  /** How many versions after the head erased strings. Only tombstones stand for those. */
+  final long laterErasures;
+
   private final BackupFolder folder;
   private final List<Segments> shards;
   private final List<NavigableMap<Long, Placed>> blocks;
@@ -52,6 +55,7 @@ public final class Backup {
     }
     this.versions = all.subList(0, (int) version);
     this.head = headAfter(versions);
+    this.laterErasures = all.stream().skip(version).filter(it -> it.erased().isPresent()).count();
     this.shards = Segments.byShard(spec, versions);
     this.blocks =
         Stream.<NavigableMap<Long, Placed>>generate(TreeMap::new).limit(spec.shards()).toList();

@@ -99,6 +99,13 @@ final class BackupFolder {
         .sum();
   }
 
+  /** Such a run's files would never be deleted, whatever is erased. */
+  void requireNoRunAbove(int next) {
+    if (names.stream().anyMatch(name -> runOf(name) > next)) {
+      throw damaged("its last manifest has gone. Use another folder, and delete this one");
+    }
+  }
+
   /** Reads the earlier manifests only if the parts are not those that the last one sums up. */
   void requireAllFiles(int run, BackupManifest last) {
     Set<String> parts =
@@ -246,11 +253,17 @@ final class BackupFolder {
             .formatted(folder.resolve(name)));
   }
 
-  /** Moves its versions to files of their own, if they fill more than one. */
-  BackupManifest pageVersions(int run, BackupManifest whole, LongSupplier random) {
+  /**
+   * Moves its versions to files of their own, if they fill more than one. Until the cluster is
+   * upgraded it can go back to a release that reads no such files, so then only if that could not
+   * read the manifest either.
+   */
+  BackupManifest pageVersions(int run, BackupManifest whole, int level, LongSupplier random) {
     List<List<VersionRecord>> pages =
         Batches.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
-    if (pages.size() <= 1) {
+    boolean fitsFormatFour =
+        whole.versions().size() <= 1 << 20 && pages.size() <= (1 << 30) / PAGE_BYTES;
+    if (pages.size() <= 1 || (level < 5 && fitsFormatFour)) {
       return whole;
     }
     List<String> files = new ArrayList<>();
@@ -261,7 +274,6 @@ final class BackupFolder {
     return whole.withVersionsIn(files, digestOf(files));
   }
 
-  /** No node reads a backup, so the cluster's level holds nothing back. */
   private static <T> byte[] frameOf(Class<T> type, T record) {
     return Frame.encode(type, record, FormatLevel.newest());
   }

@@ -63,6 +63,8 @@ public final class BackupRun {
 
   public static Summary backUp(
       Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, Watcher watcher) {
+    // It fails if this client has seen versions that the cluster has lost.
+    var _ = cluster.dictionary(dictionary).latest();
     ClientContext context = cluster.context();
     Topology topology = context.ask(new CatalogRequest.Describe(dictionary, Long.MAX_VALUE));
     return new BackupRun(new ShardMap(context, topology), new BackupFolder(to), carrier)
@@ -73,6 +75,7 @@ public final class BackupRun {
     Lineage history =
         context.ask(new CatalogRequest.Latest(spec.id(), false, 0, spec.name())).lineage();
     Head head = history.head();
+    folder.requireNoRunAbove(run);
     Optional<BackupManifest> last =
         run == 1 ? Optional.empty() : Optional.of(folder.manifest(run - 1));
     last.ifPresent(it -> requireExtensible(it, history));
@@ -163,7 +166,10 @@ public final class BackupRun {
             parts,
             partsDigest,
             last.map(BackupManifest::firstRun).orElse(run));
-    folder.addManifest(run, folder.pageVersions(run, manifest, context.scheduler()::randomLong));
+    folder.addManifest(
+        run,
+        folder.pageVersions(
+            run, manifest, shardMap.topology().level(), context.scheduler()::randomLong));
   }
 
   /** Takes each shard's digest from its parent's to its own. */

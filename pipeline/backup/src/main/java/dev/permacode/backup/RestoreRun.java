@@ -27,6 +27,9 @@ import java.util.stream.IntStream;
 
 /** Gives a cluster a backup's version records, and then whichever blocks its nodes ask for. */
 public final class RestoreRun {
+  /** These bits of a restore's id are those of {@link Backup#laterErasures} when it began. */
+  private static final long ERASURE_BITS = 0xFFFF;
+
   private static final int PAGE_BYTES = 256 << 10;
   private static final int MOST_FEEDS_PER_NODE = 16;
 
@@ -75,10 +78,18 @@ public final class RestoreRun {
       Carrier.Maker carrier,
       Watcher watcher) {
     ClientContext context = cluster.context();
-    DictionarySpec spec = backup.spec.restoredAs(context.scheduler().randomLong(), name, replicas);
+    long id =
+        (context.scheduler().randomLong() & ~ERASURE_BITS) | (backup.laterErasures & ERASURE_BITS);
+    DictionarySpec spec = backup.spec.restoredAs(id, name, replicas);
     byte[] rules = Frame.encode(RuleRecord.class, backup.rules);
     Topology topology = context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules));
     ShardMap shardMap = new ShardMap(context, topology);
+    if (backup.laterErasures != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
+      throw new PermacodeException(
+          Kind.EXISTS,
+          "'%s' is an earlier try, which may have values that have since been erased from the backup. Drop it, and run this again."
+              .formatted(name));
+    }
     CompletableFuture<Boolean> over = new CompletableFuture<>();
     try {
       return new RestoreRun(shardMap, backup, carrier.of(shardMap), over).run(watcher);

@@ -12,6 +12,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.MemoryLocation;
 import dev.permacode.store.Location;
 import java.lang.reflect.InvocationTargetException;
@@ -177,5 +178,28 @@ class BackupFolderTest extends ScriptedCluster {
     folder.files().remove(pages.getFirst());
     assertThat(failure(Kind.DAMAGED, this::backUp)).contains("have gone");
     assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(count + 1);
+  }
+
+  @Test
+  void aFolderThatHasLostItsOnlyManifestIsRefused() {
+    load(IDS, "apple");
+    call(this::backUp);
+    call(BackupFolderTest::eraseTheFirst);
+    call(this::backUp);
+    folder.files().remove("00000002.manifest");
+
+    assertThat(failure(Kind.DAMAGED, this::backUp)).contains("manifest has gone");
+  }
+
+  @Test
+  void aClientThatHasSeenALostVersionBacksNothingUp() {
+    load(IDS, "apple");
+    List<Drive.Image> old = scene.copyDisks();
+    Scene.Client client = scene.new Client();
+    client.call(it -> load(it, IDS, "banana"));
+    restore(old);
+
+    assertThat(scene.finish(client.start(this::backUp))).isCompletedExceptionally();
+    assertThat(folder.files()).isEmpty();
   }
 }

@@ -371,13 +371,54 @@ class BackupTest extends ScriptedCluster {
     call(this::backUp);
     call(it -> it.drop(IDS));
     Backup earlier = Backup.open(new LocalFile(folder), OptionalLong.of(1));
+    beginRestoreAndDie(earlier);
+
+    assertThat(failure(Kind.EXISTS, this::restoreNewest)).contains("--version 1");
+    assertThat(call(it -> restoreAs(it, IDS, OptionalLong.of(1))).size()).isEqualTo(1);
+  }
+
+  @Test
+  void aRestoreIsNotCarriedOnPastAnErasureFromItsBackup() {
+    load(IDS, "apple");
+    call(this::backUp);
+    Backup before = Backup.open(new LocalFile(folder), OptionalLong.empty());
+    call(
+        it -> {
+          eraseAndBackUp(it, "apple");
+          return it.drop(IDS);
+        });
+    Backup after = Backup.open(new LocalFile(folder), OptionalLong.of(1));
+
+    beginRestoreAndDie(before);
+    assertThat(failure(Kind.EXISTS, it -> restoreAs(it, IDS, OptionalLong.of(1))))
+        .contains("erased");
+    call(it -> it.drop(IDS));
+    beginRestoreAndDie(after);
+    assertThat(call(it -> restoreAs(it, IDS, OptionalLong.of(1))).size()).isEqualTo(1);
+  }
+
+  private void beginRestoreAndDie(Backup backup) {
     Watcher dying =
         (_, _) -> {
           throw PermacodeException.unavailable("It was killed.");
         };
-    failure(Kind.UNAVAILABLE, it -> RestoreRun.restore(it, earlier, IDS, 3, dying));
+    failure(Kind.UNAVAILABLE, it -> RestoreRun.restore(it, backup, IDS, 3, dying));
+  }
 
-    assertThat(failure(Kind.EXISTS, this::restoreNewest)).contains("--version 1");
-    assertThat(call(it -> restoreAs(it, IDS, OptionalLong.of(1))).size()).isEqualTo(1);
+  @Test
+  void anErasureFromAHeldRestoreWaitsForTheFilesOfItsStoppedOriginal() {
+    load(IDS, "apple");
+    call(this::backUp);
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "banana");
+    restore(old);
+    call(it -> it.drop(IDS));
+    call(this::restoreNewest);
+    Function<Permacode, List<?>> erase =
+        it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})).awaitGone();
+
+    assertThat(failure(Kind.OUTCOME_UNKNOWN, erase)).contains("dropped original");
+    call(it -> it.resume(IDS, 2));
+    assertThat(call(erase)).isEmpty();
   }
 }

@@ -17,14 +17,18 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskError;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports and erasures that meet a load which began before them, or a node that missed them. */
 class ImportAndEraseTest {
@@ -207,5 +211,41 @@ class ImportAndEraseTest {
         small.finish(client.start(_ -> ids.latest().erase(new Codes(new long[] {70_000}))));
     assertThat(more.exceptionNow()).hasMessageContaining("more --memory");
     assertThat(client.call(_ -> ids.latest().erase(many)).version()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aRestartedNodeDecodesNothingThatWasErasedMeanwhile(boolean isCutOff, boolean hasOldDisk) {
+    admin.call(_ -> users.load(strings(PERSON)));
+    Snapshot old = admin.call(_ -> users.latest());
+    Codes first = new Codes(new long[] {1});
+    admin.call(_ -> old.decode(first));
+    scene.world.runFor(Duration.ofSeconds(6));
+    Host absent = scene.host(2);
+    Drive.Image before = absent.drive().currentImage();
+    if (!hasOldDisk) {
+      absent.losePower();
+    }
+    erasePerson();
+    if (hasOldDisk) {
+      absent.stopWith(before);
+    }
+
+    for (Host other : List.of(scene.host(0), scene.host(1))) {
+      Cluster.CLIENT_HOSTS.forEach(client -> scene.cluster.network.swallow(client, other.name()));
+      if (isCutOff) {
+        scene.cluster.network.swallow(absent.name(), other.name());
+        scene.cluster.network.swallow(other.name(), absent.name());
+      }
+    }
+    absent.startIfDown();
+    List<CompletableFuture<Strings>> reads = new ArrayList<>();
+    for (int read = 0; read < 100; read++) {
+      reads.add(admin.start(_ -> old.decode(first)));
+      scene.world.runFor(Duration.ofMillis(5));
+    }
+
+    reads.removeIf(read -> scene.finish(read).isCompletedExceptionally() && isCutOff);
+    assertThat(reads).allMatch(read -> read.join().isNull(0));
   }
 }

@@ -53,6 +53,14 @@ final class Alteration {
       long size = now.lineage().head().size();
       Optional<Head> checked = audits ? Optional.of(now.lineage().head()) : Optional.empty();
       Rule fitted = audits ? audit.fit(opened.snapshot(now)) : rule;
+      // The catalog checks this too, but a restore may have tombstones and no record of them.
+      boolean findsErased =
+          old.surveyed() >= audit.endOfErased()
+              && fitted.strays().length == 0
+              && recorded.stream().anyMatch(fitted.forms()::contains);
+      if (audit.endOfErased() > 0 && !findsErased) {
+        throw CatalogRequest.Alter.wouldMissErasedIds(shardMap.spec.name(), rule.kind());
+      }
       now =
           opened.ask(
               new CatalogRequest.Alter(shardMap.spec.id(), checked, fitted, old.revision(), next));

@@ -43,6 +43,7 @@ final class KindAudit {
   private final List<Form> forms = new ArrayList<>();
   private Rule rule;
   private long checked;
+  private long endOfErased;
 
   KindAudit(Rule wanted) {
     this.kind = wanted.kind();
@@ -87,18 +88,25 @@ final class KindAudit {
   private Misfits misfits(Snapshot version, long from, List<Form> known) {
     Misfits all = new Misfits();
     boolean knowsStandard = known.contains(Form.STANDARD);
-    version.readFrom(
-        from,
-        (codes, values) -> {
-          Misfits some = new Misfits();
-          for (int row = 0; row < values.count(); row++) {
-            if (!knowsStandard || !kind.isStandard(values, row)) {
-              some.addUnlessIn(known, codes.get(row), Cells.of(values, row));
-            }
-          }
-          all.addAll(some);
-        });
+    long end =
+        version.readFrom(
+            from,
+            (codes, values) -> {
+              Misfits some = new Misfits();
+              for (int row = 0; row < values.count(); row++) {
+                if (!knowsStandard || !kind.isStandard(values, row)) {
+                  some.addUnlessIn(known, codes.get(row), Cells.of(values, row));
+                }
+              }
+              all.addAll(some);
+            });
+    endOfErased = Math.max(endOfErased, end);
     return all;
+  }
+
+  /** The index after the last erased string that it has met, or 0. */
+  long endOfErased() {
+    return endOfErased;
   }
 
   /** The kind takes it for invalid, and would give the same id a code of its own. */

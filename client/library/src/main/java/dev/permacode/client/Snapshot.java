@@ -25,8 +25,10 @@ import dev.permacode.core.values.Spellings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -199,9 +201,13 @@ public final class Snapshot {
     return Optional.of(new CatalogRequest.Survey(shardMap.spec.id(), head, known, held));
   }
 
-  /** Hands over its strings from an index on, with their codes, many batches at once. */
-  void readFrom(long first, BiConsumer<Codes, Strings> batches) {
+  /**
+   * Hands over its strings from an index on, with their codes, many batches at once. Returns the
+   * index after the last that it left out as erased, or 0.
+   */
+  long readFrom(long first, BiConsumer<Codes, Strings> batches) {
     Decoder decoder = decoder();
+    AtomicLong endOfErased = new AtomicLong();
     shardMap
         .context
         .scheduler()
@@ -210,8 +216,19 @@ public final class Snapshot {
             batch -> {
               long from = first + (long) batch * BATCH;
               Codes codes = new Codes(codes(from, from + BATCH).toArray());
-              decoder.decode(codes).forEachRemaining(part -> withoutErased(part, batches));
+              for (Iterator<Decoder.Part> parts = decoder.decode(codes); parts.hasNext(); ) {
+                Decoder.Part part = parts.next();
+                Strings values = part.values();
+                for (int row = 0; values.nullCount() > 0 && row < values.count(); row++) {
+                  if (values.isNull(row)) {
+                    endOfErased.accumulateAndGet(from + row + 1, Math::max);
+                  }
+                }
+                from += values.count();
+                withoutErased(part, batches);
+              }
             });
+    return endOfErased.get();
   }
 
   private static void withoutErased(Decoder.Part part, BiConsumer<Codes, Strings> batches) {

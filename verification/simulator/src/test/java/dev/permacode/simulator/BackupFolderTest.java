@@ -7,6 +7,7 @@ import dev.permacode.backup.BackupRun;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
+import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
@@ -17,6 +18,7 @@ import dev.permacode.simulator.world.MemoryLocation;
 import dev.permacode.store.Location;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -25,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -192,10 +195,10 @@ class BackupFolderTest extends ScriptedCluster {
   }
 
   @Test
-  void aClientThatHasSeenALostVersionBacksNothingUp() {
+  void aClientThatHasSeenALostVersionBacksNothingUp(@TempDir Path state) {
     load(IDS, "apple");
     List<Drive.Image> old = scene.copyDisks();
-    Scene.Client client = scene.new Client();
+    Scene.Client client = scene.new Client(ClientOptions.defaults().withStateFolder(state));
     client.call(it -> load(it, IDS, "banana"));
     restore(old);
 

@@ -421,4 +421,23 @@ class BackupTest extends ScriptedCluster {
     call(it -> it.resume(IDS, 2));
     assertThat(call(erase)).isEmpty();
   }
+
+  @Test
+  void aRestoreFromBeforeAnErasureRefusesAKindThatWouldMissTheErasedId() {
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.BYTES)));
+    load(IDS, "00042");
+    long before = call(it -> it.dictionary(IDS).latest().version());
+    call(
+        it -> {
+          eraseAndBackUp(it, "00042");
+          return it.drop(IDS);
+        });
+    call(it -> restoreAs(it, IDS, OptionalLong.of(before)));
+
+    assertThat(
+            failure(
+                Kind.INVALID,
+                it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER))))
+        .contains("second code");
+  }
 }

@@ -1,6 +1,7 @@
 package dev.permacode.server.catalog;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.values.Form;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
@@ -19,9 +20,7 @@ public record ErasedIds(Catalog catalog, long dictionary) {
   /** An alter names the head that it was checked at, so no erasure can come between. */
   public void requireFoundBy(Rule rule) {
     if (!catalog.read(dictionary, log -> areFoundBy(log, rule))) {
-      throw PermacodeException.invalid(
-          "Values were erased from '%1$s', and its ids are not known to have had one spelling. With --as %2$s an erased id could get a second code. Keep to the spelling that is held, or load into a new dictionary made with --as %2$s. The dictionary is unchanged."
-              .formatted(name(), rule.kind()));
+      throw CatalogRequest.Alter.wouldMissErasedIds(name(), rule.kind());
     }
   }
 

@@ -4,7 +4,8 @@ import dev.permacode.core.wire.Tag;
 import java.util.List;
 
 /**
- * One file of a cluster's witness: how far each dictionary had come.
+ * One file of a cluster's witness: how far each dictionary had come. What format 5 adds is
+ * skippable, since a cluster of an earlier release may share the witness.
  *
  * @param lost what earlier entries said, and the catalog lacks or has forked from. It is carried on
  *     until an operator has given it up.
@@ -16,8 +17,8 @@ public record WitnessEntry(
     @Tag(1) List<Reached> dictionaries,
     @Tag(2) List<Reached> lost,
     @Tag(3) long[] apart,
-    @Tag(value = 4, since = 5) long[] replaces,
-    @Tag(value = 5, since = 5) long[] deleted) {
+    @Tag(Tag.SKIPPABLE) long[] replaces,
+    @Tag(Tag.SKIPPABLE + 1) long[] deleted) {
   public WitnessEntry(List<Reached> dictionaries, List<Reached> lost, long[] apart) {
     this(dictionaries, lost, apart, new long[0], new long[0]);
   }
@@ -47,8 +48,8 @@ public record WitnessEntry(
       @Tag(7) long origin,
       @Tag(8) int renames,
       @Tag(9) boolean isDropped,
-      @Tag(value = 10, since = 5) boolean isHeld,
-      @Tag(value = 11, since = 5) boolean isFreshRestore) {
+      @Tag(Tag.SKIPPABLE) boolean isHeld,
+      @Tag(Tag.SKIPPABLE + 1) boolean isFreshRestore) {
     public Reached asDropped() {
       return new Reached(
           dictionary,

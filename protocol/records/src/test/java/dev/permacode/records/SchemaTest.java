@@ -90,12 +90,15 @@ class SchemaTest {
     }
   }
 
-  /** A voter that skipped part of a command would part ways with one that didn't. */
+  /**
+   * A voter that skipped part of a command would part ways with one that didn't. The witness is no
+   * part of the catalog.
+   */
   @Test
-  void nothingStoredIsSkippableButANodesOwnNotes() {
+  void nothingStoredIsSkippableButANodesOwnNotesAndTheWitness() {
     assertThat(STORED.parts())
         .filteredOn(Schema.Part::skippable)
-        .allMatch(part -> part.line().matches("(LogPage.Head|MilestoneRecord)[ .].*"));
+        .allMatch(part -> part.line().matches("(LogPage.Head|MilestoneRecord|WitnessEntry)[ .].*"));
   }
 
   @Test

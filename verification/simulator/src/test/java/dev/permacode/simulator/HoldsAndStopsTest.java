@@ -182,4 +182,23 @@ class HoldsAndStopsTest extends OperatedCluster {
     call(it -> it.resume(IDS, 2));
     erase("secret");
   }
+
+  @Test
+  void aRepeatedResumeUnderTheOldRuleLeavesTheHoldToo() {
+    load(IDS, "apple");
+    backUp(IDS);
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(6)));
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    List<Drive.Image> old = scene.copyDisks();
+    call(it -> importPair(it, IDS, "banana", 2));
+    restore(old);
+
+    for (int run = 0; run < 2; run++) {
+      call(it -> it.resumeUnderOldRule(IDS, 2));
+      assertThat(stateOf(IDS)).isEqualTo(State.HELD);
+    }
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
 }

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.simulator.cluster.Host;
@@ -106,6 +107,7 @@ class WitnessMemoryTest extends OperatedCluster {
 
   @Test
   void aCopyStopsItsRunningOriginalOnlyOnceItIsResumed() {
+    create("other");
     Scene.Client copy = startAt("m", scene.copyDisks());
     assertThat(load(IDS, "banana")).isEqualTo(2);
     copy.call(it -> it.resume(IDS, 2));
@@ -117,6 +119,7 @@ class WitnessMemoryTest extends OperatedCluster {
     assertThat(copy.<Long>call(it -> load(it, IDS, "date"))).isEqualTo(4);
 
     List.copyOf(cluster.hosts()).subList(4, 8).forEach(Host::retire);
+    call(it -> it.resume("other", 0));
     String refusal = failure(Kind.INVALID, it -> it.resume(IDS, 4));
     assertThat(cluster.witness.files().keySet().removeIf(refusal::contains)).isTrue();
     call(it -> it.resume(IDS, 4));
@@ -368,5 +371,14 @@ class WitnessMemoryTest extends OperatedCluster {
                   WitnessEntry.class,
                   new WitnessEntry(own.dictionaries(), own.lost(), new long[] {relative})));
     }
+  }
+
+  @Test
+  void aNeighbourOfFormat4CanReadItsEntries() {
+    call(it -> importPair(it, IDS, "apple", 2));
+    assertThat(entries())
+        .isNotEmpty()
+        .map(name -> Frame.decode(WitnessEntry.class, cluster.witness.files().get(name), name))
+        .allMatch(entry -> Codec.levelOf(WitnessEntry.class, entry) == 4);
   }
 }

@@ -259,6 +259,12 @@ final class Commands {
     Optional.ofNullable(state.closures.remove(resume.dictionary()))
         .flatMap(Closure::lostRule)
         .ifPresent(lost -> log.rules.outnumber(lost.number()));
+    if (resume.oldRule() && log.rules.restored.isPresent() && catalog.mayUseFormat(5)) {
+      // Its hold stays, but the other rules are given up, so the same word again is no new one.
+      log.rules.outnumber(resume.rulesElsewhere());
+      log.rules.restored =
+          Optional.of(StoredAlteredRule.of(catalog.alteredRule(resume.dictionary())));
+    }
     log.append(resume);
     // Their candidates may have been checked against lost versions (R6).
     state.attempts.values().removeIf(attempt -> attempt.dictionary() == resume.dictionary());

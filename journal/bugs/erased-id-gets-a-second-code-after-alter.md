@@ -10,6 +10,9 @@
 that form (`ErasedIds`). The audit starts from that form, so this case now keeps its code. A refused load no longer advises an `alter` that would be refused.
 `erase` first surveys any strings whose spellings are not recorded. Refusing every such `alter` was simpler, but most dictionaries have one spelling.
 
+A load's own `--as integer` did the same in a dictionary of `bytes`, which records no spellings. There `erase` now records those of the ids that it erases.
+That does not cover erasures by 0.5.0, or with a `--no-decode` credential.
+
 **Test:** `ErasedIdsTest`.
 
 **Cost:** After an erasure, a dictionary can't get a new kind if its ids were in several spellings, or in quotes, braces or padding, or if it had been given a

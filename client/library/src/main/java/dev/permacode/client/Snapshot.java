@@ -22,6 +22,7 @@ import dev.permacode.core.values.Ruling;
 import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.SpellingScan;
 import dev.permacode.core.values.Spellings;
+import dev.permacode.core.values.ValueKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -448,6 +449,12 @@ public final class Snapshot {
     if (!rule().kindGiven() && state.surveyed() < count()) {
       // It is the last chance to learn how they are spelled, which a later alter must know.
       survey().ifPresent(shardMap.context::ask);
+    } else if (rule().kind() == ValueKind.BYTES && state.surveyed() < count()) {
+      Spellings found = ErasedSpellings.of(this, new Codes(distinct));
+      if (!found.all().isEmpty()) {
+        shardMap.context.ask(
+            new CatalogRequest.Survey(shardMap.spec.id(), head, Long.MAX_VALUE, found));
+      }
     }
     return Erasure.commit(shardMap, lookups.toErase(lineage, distinct));
   }

@@ -108,6 +108,11 @@ public record Spellings(@Tag(1) List<Spelling> all) {
         .findFirst();
   }
 
+  /** Those that some kind reads. */
+  public Spellings ofIds() {
+    return new Spellings(all.stream().filter(each -> each.kind() != ValueKind.BYTES).toList());
+  }
+
   /** The one form that every id of this kind has, if these spellings prove that there is one. */
   public Optional<Form> onlyForm(ValueKind kind) {
     List<Spelling> own = all.stream().filter(each -> each.kind() == kind).toList();

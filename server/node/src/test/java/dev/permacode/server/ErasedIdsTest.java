@@ -92,9 +92,20 @@ class ErasedIdsTest {
   }
 
   @Test
-  void aSurveyAfterTheErasureProvesNothing() {
+  void aRunsOwnKindDoesNotRespellAnErasedId() {
     Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "00042", "12345");
     erase(ids.latest(), "00042");
+    LoadOptions asInteger =
+        LoadOptions.defaults().withReading(Reading.DEFAULT.withKind(ValueKind.INTEGER));
+
+    assertThatThrownBy(() -> ids.load(asInteger, of("00042")))
+        .hasMessageContaining("leading zeros");
+  }
+
+  @Test
+  void aSurveyAfterTheErasureProvesNothing() {
+    Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "42", "12345");
+    erase(ids.latest(), "42");
     ids.latest().reading(Reading.DEFAULT.withKind(ValueKind.INTEGER));
 
     assertThatThrownBy(() -> ids.alter(ValueKind.INTEGER)).hasMessageContaining("erased");

@@ -7,11 +7,13 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.spark.plan.Addition;
+import dev.permacode.spark.plan.InspectedFiles;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Iterator;
+import java.util.List;
 import org.apache.hadoop.io.Text;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
@@ -32,7 +34,7 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame, boo
   }
 
   @Override
-  public void inspect(Provenance cells) {
+  public List<InspectedFiles> inspect(Provenance cells) {
     Evidence evidence = Evidence.of(cells);
     if (assumeSame && !evidence.caveats().isEmpty()) {
       evidence.addShown(cells);
@@ -44,6 +46,7 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame, boo
                   + " those of '%3$s', decode snapshot.vouch(frame, \"%1$s\") instead.")
               .formatted(column, evidence.caveats().get(0), target.name()));
     }
+    return evidence.files();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.permacode.spark;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.InspectedFiles;
 import dev.permacode.spark.plan.Provenance;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -14,10 +15,12 @@ import java.util.Map;
  *
  * @param marks each with what has it. Codes of these are among the cells, or may be.
  * @param caveats why other codes may be among them too. Each can follow "since".
+ * @param files those that it is from. It holds only while they stay as they are.
  */
-record Evidence(Map<Mark, String> marks, List<String> caveats) implements Serializable {
+record Evidence(Map<Mark, String> marks, List<String> caveats, List<InspectedFiles> files)
+    implements Serializable {
   Evidence() {
-    this(new LinkedHashMap<>(), new ArrayList<>());
+    this(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
   }
 
   /** Of the lookups and the breaks alone, so that it runs no job. */
@@ -40,6 +43,7 @@ record Evidence(Map<Mark, String> marks, List<String> caveats) implements Serial
   /** One caveat is enough, of what may be a million files. */
   void add(Evidence other) {
     other.marks.forEach(marks::putIfAbsent);
+    files.addAll(other.files);
     if (caveats.isEmpty()) {
       caveats.addAll(other.caveats);
     }

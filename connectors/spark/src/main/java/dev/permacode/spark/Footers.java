@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.InspectedFiles;
 import dev.permacode.spark.plan.ParquetFiles.Listed;
 import dev.permacode.spark.plan.Provenance.Scan;
 import java.io.ByteArrayInputStream;
@@ -37,37 +38,54 @@ import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a column's mark from each Parquet file of a scan, since Spark looks at one at most. */
-record Footers(SerializableConfiguration hadoop, String column, boolean wereRead)
-    implements Serializable {
+record Footers(SerializableConfiguration hadoop, String column) implements Serializable {
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
   private static final ObjectMapper JSON = new ObjectMapper();
+
+  private record Found(Evidence evidence, Map<String, Long> times) implements Serializable {}
 
   /** Runs a job. */
   static Evidence read(Scan scan) {
     List<Listed> files = scan.files().list();
     Footers footers =
-        new Footers(
-            new SerializableConfiguration(scan.files().hadoop()), scan.column(), scan.wasRead());
+        new Footers(new SerializableConfiguration(scan.files().hadoop()), scan.column());
     JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
     int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
-    JavaRDD<Evidence> found =
+    JavaRDD<Found> found =
         context
             .parallelize(files, tasks)
             .mapPartitions(some -> List.of(footers.findIn(some)).iterator());
     Evidence all = new Evidence();
-    Jobs.collect(found, IntStream.range(0, tasks).toArray()).forEach(all::add);
+    Map<String, Long> times = new HashMap<>();
+    for (Found some : Jobs.collect(found, IntStream.range(0, tasks).toArray())) {
+      all.add(some.evidence);
+      times.putAll(some.times);
+    }
+    all.files().add(new InspectedFiles(context.broadcast(footers.hadoop), times));
     return all;
   }
 
-  private Evidence findIn(Iterator<Listed> files) {
+  private Found findIn(Iterator<Listed> files) {
     Evidence all = new Evidence();
+    Map<String, Long> times = new HashMap<>();
     TableLogs logs = new TableLogs(hadoop.value());
     files.forEachRemaining(
         file -> {
           Evidence own = new Evidence();
           try {
-            caveatOf(file, logs, own.marks()).ifPresent(own.caveats()::add);
+            Path path = new Path(file.path());
+            FileStatus status = path.getFileSystem(hadoop.value()).getFileStatus(path);
+            long written = status.getModificationTime();
+            times.put(file.path(), written);
+            if (InspectedFiles.ownTimes(file.writtenMillis()).noneMatch(time -> time == written)) {
+              // A cache or a finished stage may have the rows of the old one.
+              own.caveats()
+                  .add(
+                      path
+                          + " has changed after Spark listed it, and should be read into a new frame");
+            }
+            caveatOf(file, status, logs, own.marks()).ifPresent(own.caveats()::add);
           } catch (PermacodeException damagedMark) {
             throw PermacodeException.invalid(file.path() + ": " + damagedMark.getMessage());
           } catch (IOException | RuntimeException unreadable) {
@@ -76,17 +94,14 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
           }
           all.add(own);
         });
-    return all;
+    return new Found(all, times);
   }
 
   /** Nothing, if the file's marks vouch for all of its codes. It adds them to {@code found}. */
-  private Optional<String> caveatOf(Listed listed, TableLogs logs, Map<Mark, String> found)
+  private Optional<String> caveatOf(
+      Listed listed, FileStatus status, TableLogs logs, Map<Mark, String> found)
       throws IOException {
     Path file = new Path(listed.path());
-    FileStatus status = file.getFileSystem(hadoop.value()).getFileStatus(file);
-    if (wereRead && status.getModificationTime() != listed.writtenMillis()) {
-      return Optional.of(file + " has changed since its rows were cached");
-    }
     try (ParquetFileReader reader =
         ParquetFileReader.open(
             HadoopInputFile.fromStatus(status, hadoop.value()),

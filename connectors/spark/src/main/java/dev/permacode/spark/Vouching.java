@@ -2,14 +2,18 @@ package dev.permacode.spark;
 
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
+import dev.permacode.spark.plan.InspectedFiles;
 import dev.permacode.spark.plan.Provenance;
+import java.util.List;
 
 /** The same codes, with the mark of the version that the user says they are of. */
 record Vouching(Target target, Mark mark) implements MarkedCodes {
   /** The user's word settles caveats, but not what the marks disprove. */
   @Override
-  public void inspect(Provenance column) {
-    Evidence.of(column).checkMixesWith(mark, target.name());
+  public List<InspectedFiles> inspect(Provenance column) {
+    Evidence evidence = Evidence.of(column);
+    evidence.checkMixesWith(mark, target.name());
+    return evidence.files();
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,75 @@ class VerifiedChecks extends MarkChecks {
     } finally {
       spark.catalog().clearCache();
     }
+  }
+
+  /** Each has another time, and all have one size, as the command's files of an hour may. */
+  private void replace(Path file, Dataset<Row> source, long millis) throws Exception {
+    Path other = Path.of(fileOf(Map.of(MarkKeys.inTable("id_code"), markOf(source)), 1));
+    Files.setLastModifiedTime(other, FileTime.fromMillis(millis));
+    Files.createDirectories(file.getParent());
+    Files.move(other, file, StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  @Test
+  void eachJobRefusesAFileThatHasReplacedAnInspectedOne() throws Exception {
+    List<Path> files =
+        List.of(folder.resolve("an hour/a.parquet"), folder.resolve("an hour/b.parquet"));
+    for (Path file : files) {
+      replace(file, ours, 1_000);
+    }
+    Dataset<Row> hour = spark.read().parquet(folder.resolve("an hour").toString());
+    Dataset<Row> named = snapshot.decode(hour, "id_code");
+    JavaRDD<Row> kept = named.javaRDD();
+    List<Runnable> jobs =
+        List.of(
+            named::collectAsList,
+            () -> kept.collectPartitions(new int[] {1}),
+            snapshot.decode(hour.sortWithinPartitions("id_code"), "id_code").javaRDD()::count,
+            vouched(hour).javaRDD()::count);
+    jobs.forEach(Runnable::run);
+    for (Path file : files) {
+      replace(file, theirs, 2_000);
+    }
+
+    for (Runnable job : jobs) {
+      assertThatThrownBy(job::run).hasMessageFindingMatch("has changed|" + FORKED);
+    }
+  }
+
+  @Test
+  void aRefreshVerifiesNoRowsThatWereCachedBeforeIt() throws Exception {
+    for (String oldSources : List.of("parquet", "")) {
+      spark.conf().set("spark.sql.sources.useV1SourceList", oldSources);
+      Path file = folder.resolve("hour" + oldSources).resolve("a.parquet");
+      replace(file, theirs, 1_000);
+      Dataset<Row> hour = spark.read().parquet(file.getParent().toString());
+      hour.where("id_code > 0").createOrReplaceTempView("few");
+      List<Dataset<Row>> caches =
+          List.of(hour.withColumn("one", lit(1)).cache(), hour.distinct().cache());
+      try {
+        caches.forEach(Dataset::count);
+        replace(file, ours, 2_000);
+        spark.sql("REFRESH TABLE few");
+
+        caches.forEach(cache -> assertUnverified(cache, "has changed"));
+      } finally {
+        spark.catalog().clearCache();
+        spark.conf().unset("spark.sql.sources.useV1SourceList");
+      }
+    }
+  }
+
+  @Test
+  void anotherScanOfTheSameFolderAddsNoFiles() {
+    Dataset<Row> days = stored("days", List.of(ours, theirs));
+    days.createOrReplaceTempView("days");
+    String query =
+        "SELECT * FROM days WHERE hour = 0 AND id_code IN (SELECT id_code FROM days WHERE hour = 1)";
+    Dataset<Row> first = days.where("hour = 0").distinct();
+
+    assertThat(decoded(spark.sql(query))).containsExactly("ann");
+    assertThat(decoded(first.union(first))).containsExactly("ann", "ann");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.permacode.spark.plan;
 
 import java.io.Serializable;
+import java.util.List;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Metadata;
@@ -16,8 +17,13 @@ public interface Addition extends Serializable {
     return Metadata.empty();
   }
 
-  /** On the driver, at each action, before any task starts. It may refuse the column. */
-  default void inspect(Provenance column) {}
+  /**
+   * On the driver, before any task starts. It may refuse the column, and returns the files that it
+   * went by.
+   */
+  default List<InspectedFiles> inspect(Provenance column) {
+    return List.of();
+  }
 
   Worker start(int partition);
 

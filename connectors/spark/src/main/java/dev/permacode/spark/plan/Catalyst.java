@@ -67,7 +67,11 @@ public final class Catalyst {
   @SuppressWarnings("unchecked") // The caller knows of what.
   static <T> List<T> list(Object seq) {
     List<T> list = new ArrayList<>();
-    ((scala.collection.Iterable<T>) seq).foreach(list::add);
+    if (seq instanceof scala.collection.Iterator) {
+      ((scala.collection.Iterator<T>) seq).foreach(list::add);
+    } else {
+      ((scala.collection.Iterable<T>) seq).foreach(list::add);
+    }
     return list;
   }
 

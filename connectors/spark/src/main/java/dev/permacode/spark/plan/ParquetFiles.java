@@ -30,22 +30,37 @@ import org.jspecify.annotations.Nullable;
 /** The plain Parquet files that a node may read, as far as it shows without running anything. */
 public final class ParquetFiles {
   /** A file, and its time of writing when Spark listed it. */
-  public record Listed(String path, long writtenMillis) implements Serializable {}
+  public record Listed(String path, long writtenMillis) implements Serializable {
+    static Stream<Listed> allIn(Object folder) {
+      return Catalyst.<FileStatusWithMetadata>list(folder, "files").stream()
+          .map(file -> new Listed(file.getPath().toString(), file.getModificationTime()));
+    }
+  }
 
+  interface EarlierListing {
+    /** Nothing, if Spark has no scan of the node yet. */
+    Optional<List<Listed>> of(FileIndex index);
+  }
+
+  private final EarlierListing planned;
   private final FileIndex index;
   private final List<Expression> conditions;
   private final Supplier<Configuration> hadoop;
   private @Nullable List<Listed> listed;
 
   private ParquetFiles(
-      FileIndex index, List<Expression> conditions, Supplier<Configuration> hadoop) {
+      EarlierListing planned,
+      FileIndex index,
+      List<Expression> conditions,
+      Supplier<Configuration> hadoop) {
+    this.planned = planned;
     this.index = index;
     this.conditions = conditions;
     this.hadoop = hadoop;
   }
 
   /** A filter counts as part of the scan below it, since it may leave out folders. */
-  static Optional<ParquetFiles> readBy(LogicalPlan node) {
+  static Optional<ParquetFiles> readBy(LogicalPlan node, EarlierListing planned) {
     LogicalPlan leaf = node instanceof Filter filter ? filter.child() : node;
     // Delta's format is a subclass, and its marks are those of the table's first write.
     if (leaf instanceof LogicalRelation logical
@@ -53,6 +68,7 @@ public final class ParquetFiles {
         && table.fileFormat().getClass() == ParquetFileFormat.class) {
       return Optional.of(
           new ParquetFiles(
+              planned,
               table.location(),
               conditionsOf(node),
               () -> table.sparkSession().sessionState().newHadoopConfWithOptions(table.options())));
@@ -60,6 +76,7 @@ public final class ParquetFiles {
         && logical.table() instanceof ParquetTable table) {
       return Optional.of(
           new ParquetFiles(
+              planned,
               table.fileIndex(),
               conditionsOf(node),
               () -> table.newScanBuilder(table.options()).hadoopConf()));
@@ -67,7 +84,10 @@ public final class ParquetFiles {
         && logical.scan() instanceof ParquetScan scan) {
       return Optional.of(
           new ParquetFiles(
-              scan.fileIndex(), Catalyst.list(scan, "partitionFilters"), scan::hadoopConf));
+              planned,
+              scan.fileIndex(),
+              Catalyst.list(scan, "partitionFilters"),
+              scan::hadoopConf));
     }
     return Optional.empty();
   }
@@ -87,16 +107,16 @@ public final class ParquetFiles {
   /** As at the first call. */
   public synchronized List<Listed> list() {
     if (listed == null) {
-      Set<String> keys = Set.copyOf(List.of(index.partitionSchema().fieldNames()));
-      List<Expression> ofFolders =
-          conditions.stream().flatMap(each -> implied(keys, each).stream()).toList();
-      listed =
-          Catalyst.folders(index, ofFolders).stream()
-              .flatMap(folder -> Catalyst.<FileStatusWithMetadata>list(folder, "files").stream())
-              .map(file -> new Listed(file.getPath().toString(), file.getModificationTime()))
-              .toList();
+      listed = planned.of(index).orElseGet(this::listIndex);
     }
     return listed;
+  }
+
+  private List<Listed> listIndex() {
+    Set<String> keys = Set.copyOf(List.of(index.partitionSchema().fieldNames()));
+    List<Expression> ofFolders =
+        conditions.stream().flatMap(each -> implied(keys, each).stream()).toList();
+    return Catalyst.folders(index, ofFolders).stream().flatMap(Listed::allIn).toList();
   }
 
   private static List<Expression> conditionsOf(LogicalPlan node) {

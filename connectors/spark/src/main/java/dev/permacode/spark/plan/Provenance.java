@@ -14,10 +14,6 @@ import org.apache.spark.sql.types.Metadata;
  */
 public record Provenance(
     List<Attribute> columns, List<Metadata> lookups, List<Scan> scans, List<String> breaks) {
-  /**
-   * A column of plain Parquet files.
-   *
-   * @param wasRead whether Spark may have the rows already, so that a newer file is not theirs
-   */
-  public record Scan(ParquetFiles files, String column, boolean wasRead) {}
+  /** A column of plain Parquet files. */
+  public record Scan(ParquetFiles files, String column) {}
 }

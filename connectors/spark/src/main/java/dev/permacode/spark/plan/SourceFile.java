@@ -37,7 +37,7 @@ record SourceFile(UTF8String path, long start, long length) {
     }
   }
 
-  private boolean isAny() {
+  boolean isAny() {
     return start >= 0;
   }
 

@@ -67,13 +67,13 @@ final class Tracer {
   private record Columns(List<Attribute> inOrder, Map<ExprId, Integer> positions) {}
 
   private final IdentityHashMap<LogicalPlan, Columns> outputs = new IdentityHashMap<>();
-  private final IdentityHashMap<LogicalPlan, Optional<ParquetFiles>> files =
-      new IdentityHashMap<>();
+  private final IdentityHashMap<SparkPlan, Listings> ofCaches = new IdentityHashMap<>();
+  private final Listings unplanned = new Listings();
 
-  /** Of an expression over the columns of the plan's children. */
-  Provenance ofInput(LogicalPlan plan, Expression cells) {
+  /** Of an expression over the columns of the plan's children, whose rows {@code input} gives. */
+  Provenance ofInput(LogicalPlan plan, Expression cells, SparkPlan input) {
     Walk walk = new Walk(false);
-    walk.expression(plan, cells, false);
+    walk.expression(plan, cells, new Listings(input));
     return walk.found;
   }
 
@@ -91,7 +91,7 @@ final class Tracer {
 
   private Provenance walked(LogicalPlan plan, int position, boolean passesBreaks) {
     Walk walk = new Walk(passesBreaks);
-    walk.column(plan, position, false);
+    walk.column(plan, position, unplanned);
     return walk.found;
   }
 
@@ -118,8 +118,8 @@ final class Tracer {
       this.passesBreaks = passesBreaks;
     }
 
-    void column(LogicalPlan plan, int position, boolean isCached) {
-      if (!seen.computeIfAbsent(plan, absent -> new HashSet<>()).add(List.of(position, isCached))) {
+    void column(LogicalPlan plan, int position, Listings listings) {
+      if (!seen.computeIfAbsent(plan, absent -> new HashSet<>()).add(List.of(position, listings))) {
         return;
       }
       List<Attribute> output = outputOf(plan).inOrder;
@@ -127,23 +127,27 @@ final class Tracer {
       boolean isLast = position == output.size() - 1;
       List<LogicalPlan> children = Catalyst.list(plan, "children");
       Optional<Metadata> lookup = Lookup.in(plan).map(it -> it.addition().metadata());
-      Optional<ParquetFiles> parquet = files.computeIfAbsent(plan, ParquetFiles::readBy);
+      Optional<ParquetFiles> parquet = listings.readBy(plan);
       found.columns().add(column);
       if (isLast && lookup.isPresent() && !lookup.get().equals(Metadata.empty())) {
         found.lookups().add(lookup.get());
       } else if (parquet.isPresent()) {
-        scan(parquet.get(), column, isCached);
+        scan(parquet.get(), column);
       } else if (plan instanceof Stashed stashed
           && stashed.isAtHand()
           && !isLast
           && !passesBreaks) {
         add(stashed.stash().provenanceOf(position));
       } else if (plan instanceof InMemoryRelation cache) {
-        cached(cache.cachedPlan(), Catalyst.output(cache.cachedPlan()).get(position));
+        SparkPlan filler = cache.cachedPlan();
+        cached(
+            filler,
+            Catalyst.output(filler).get(position),
+            ofCaches.computeIfAbsent(filler, Listings::new));
       } else if (plan instanceof LogicalQueryStage stage) {
-        column(stage.logicalPlan(), position, isCached);
+        column(stage.logicalPlan(), position, listings);
       } else if (plan instanceof Union) {
-        children.forEach(child -> column(child, position, isCached));
+        children.forEach(child -> column(child, position, listings));
       } else if (children.isEmpty()) {
         if (!plan.maxRows().contains(0L)) {
           found.breaks().add(describeLeaf(plan));
@@ -153,7 +157,7 @@ final class Tracer {
       } else if (!NODES.contains(plan.nodeName()) && !passesBreaks) {
         found.breaks().add(plan.nodeName());
       } else {
-        definitionsOf(plan, position, column).forEach(cells -> expression(plan, cells, isCached));
+        definitionsOf(plan, position, column).forEach(cells -> expression(plan, cells, listings));
       }
     }
 
@@ -176,27 +180,27 @@ final class Tracer {
     }
 
     /** The cells are an expression over the columns of the plan's children. */
-    void expression(LogicalPlan plan, Expression cells, boolean isCached) {
+    void expression(LogicalPlan plan, Expression cells, Listings listings) {
       List<Expression> arguments = Catalyst.list(cells, "children");
       if (cells instanceof Attribute column) {
-        input(plan, column, isCached);
+        input(plan, column, listings);
       } else if (EXPRESSIONS.contains(cells.getClass().getSimpleName())
           || (cells instanceof Cast && (cells.dataType() instanceof LongType || passesBreaks))) {
-        expression(plan, arguments.get(0), isCached);
+        expression(plan, arguments.get(0), listings);
       } else if (passesBreaks) {
         arguments.stream()
             .filter(argument -> !(argument instanceof WindowSpecDefinition)) // It has no type.
             .filter(argument -> mayHandOnCodes(cells) && mayHoldCodes(argument.dataType()))
-            .forEach(argument -> expression(plan, argument, isCached));
+            .forEach(argument -> expression(plan, argument, listings));
       } else if (!(cells instanceof Literal constant && constant.value() == null)) {
         found.breaks().add("%s in %s".formatted(describe(cells), plan.nodeName()));
       }
     }
 
-    private void input(LogicalPlan plan, Attribute column, boolean isCached) {
+    private void input(LogicalPlan plan, Attribute column, Listings listings) {
       boolean isHandedOn = false;
       for (LogicalPlan child : Catalyst.<LogicalPlan>list(plan, "children")) {
-        isHandedOn |= followInto(child, column, isCached);
+        isHandedOn |= followInto(child, column, listings);
       }
       if (!isHandedOn) {
         found.breaks().add("a column that %s works out".formatted(plan.nodeName()));
@@ -204,37 +208,37 @@ final class Tracer {
     }
 
     /** Returns whether the plan has the column. */
-    private boolean followInto(LogicalPlan plan, Attribute column, boolean isCached) {
+    private boolean followInto(LogicalPlan plan, Attribute column, Listings listings) {
       Integer position = outputOf(plan).positions.get(column.exprId());
       if (position != null) {
-        column(plan, position, isCached);
+        column(plan, position, listings);
       }
       return position != null;
     }
 
-    private void scan(ParquetFiles parquet, Attribute column, boolean isCached) {
+    private void scan(ParquetFiles parquet, Attribute column) {
       if (!(column.dataType() instanceof IntegralType)
           && !(passesBreaks && hasIntegers(column.dataType()))) {
         found.breaks().add("a Parquet column of type " + column.dataType().simpleString());
       } else if (!parquet.areReadByName(column)) {
         found.breaks().add("a column that is read from folders' names, or by its field's id");
       } else {
-        found.scans().add(new Scan(parquet, column.name(), isCached));
+        found.scans().add(new Scan(parquet, column.name()));
       }
     }
 
     /** A cache keeps its physical plan alone. The topmost node that was planned knows the rest. */
-    private void cached(SparkPlan plan, Attribute column) {
+    private void cached(SparkPlan plan, Attribute column, Listings listings) {
       List<SparkPlan> children = Catalyst.list(plan, "children");
       if (plan instanceof AdaptiveSparkPlanExec adaptive) {
-        cached(adaptive.inputPlan(), column);
+        cached(adaptive.inputPlan(), column, listings);
       } else if (plan.logicalLink().isDefined()) {
         LogicalPlan logical = plan.logicalLink().get();
-        if (!followInto(logical, column, true)) {
+        if (!followInto(logical, column, listings)) {
           found.breaks().add("a cache of " + logical.nodeName());
         }
       } else if (children.size() == 1) {
-        cached(children.get(0), column);
+        cached(children.get(0), column, listings);
       } else {
         found.breaks().add("a cache of " + plan.nodeName());
       }
@@ -244,7 +248,7 @@ final class Tracer {
       found.columns().addAll(cached.columns());
       found.lookups().addAll(cached.lookups());
       found.breaks().addAll(cached.breaks());
-      cached.scans().forEach(it -> found.scans().add(new Scan(it.files(), it.column(), true)));
+      found.scans().addAll(cached.scans());
     }
   }
 

@@ -10,10 +10,9 @@
 - **Test:** `FlightOverloadTest`: `unreadAnswersTakeTurnsOnceTheirRoomIsFull`, `anAnswerThatIsNotReadInTimeIsDropped`,
   `aCallerThatHasGoneWaitsForNoTurn`.
 - **Cost:** The status follows the last batch by a thread's wake-up. A caller that reads after its answer was dropped gets `CANCELLED`.
-- **What stays:** Enough large answers that nobody reads take every turn, and further calls are refused as busy after `--timeout`. Each unread call holds
-  megabytes in gRPC that can't be taken back, so some number of them must stop the rest. To drop them sooner would fail the callers that came first.
-  An answer of over 4 MiB keeps its turn from the start, since its call still holds its rows, so `--calls` of those are enough. To write the rest of such an
-  answer to disk would free its turn, but it would still hold 4 MiB and a batch in gRPC. The room takes only a few more of those, and a `decode` could fill the disk. No answer is wrong, and
-  each arrives once it is read. `longAnswersThatAreNotReadYetStopNoOtherCall` is expected to fail.
-- **Weighed, and not built:** writing a stalled answer ahead into the room. That should pass the test, whose answers have 16 MB, but any that outgrow the room
-  would still keep their turns.
+- **Long answers:** One of over 4 MiB keeps its turn, since its call still holds its rows, so `--calls` of those stopped every other call. Each holds megabytes in gRPC that can't be taken
+  back, and to drop them sooner would fail the callers that came first. Now a spare turn opens for the others. A caller that is silent in that one for a quarter of `--timeout`, while
+  others wait, loses its call, so no number of unread answers keeps it. A call can still time out in the queue behind a burst of such callers.
+  Tests: `longAnswersThatAreNotReadYetStopNoOtherCall`, `anUnreadAnswerDoesNotKeepTheSpareTurn`.
+- **Weighed, and not built:** writing a stalled answer ahead, into the room or to disk. It would still hold 4 MiB and a batch in gRPC, the room takes only a few more of those, and a
+  `decode` could fill the disk.

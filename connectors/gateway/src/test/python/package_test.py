@@ -113,8 +113,8 @@ class Package(unittest.TestCase):
     def test_a_gateway_that_is_away_is_dialled_as_often_as_a_call_is_tried(self) -> None:
         table = pa.table({"u": USERS})
         balancer = self.enterContext(Balancer([os.environ["FLIGHT"]]))
-        # Left to itself, gRPC would take over four minutes for so many.
-        balancer.hang_ups = 12
+        # Left to itself, gRPC would take many minutes for so many.
+        balancer.hang_ups = 25
         with patch("permacode._calls._LONGEST_PAUSE_SECONDS", 0.1):
             users = self.enterContext(permacode.connect(balancer.url)).dictionary(self.users.name)
             self.assertEqual(users.load(table, "u").version, 1)

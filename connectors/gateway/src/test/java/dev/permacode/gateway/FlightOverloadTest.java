@@ -6,7 +6,6 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.testkit.Cli;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
 import io.grpc.Status;
@@ -70,11 +69,16 @@ final class FlightOverloadTest {
     }
   }
 
-  @Test
-  void longAnswersThatAreNotReadYetStopNoOtherCall() throws Exception {
-    // Its answer is 16 MB: more than is written ahead.
+  /** Its answer is 16 MB: more than is written ahead. */
+  private static List<byte[]> longCall() {
     List<byte[]> longCall = new ArrayList<>(List.of(ENCODE));
     longCall.addAll(nCopies(8, batch(nCopies(250_000, "a"))));
+    return longCall;
+  }
+
+  @Test
+  void longAnswersThatAreNotReadYetStopNoOtherCall() throws Exception {
+    List<byte[]> longCall = longCall();
     Status other;
     try (TestGateway gateway = TestGateway.start(cli, "--timeout", 10);
         RawFlight flight = RawFlight.connect(gateway)) {
@@ -84,9 +88,26 @@ final class FlightOverloadTest {
       other = flight.call(SMALL_CALL);
       assertThat(unread).allMatch(call -> call.read().isOk());
     }
-    KnownIssue.expectFailure(
-        "unread-answers-exhaust-the-gateway",
-        () -> assertThat(other.getCode()).isEqualTo(Status.Code.OK));
+    assertThat(other.getCode()).isEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  void anUnreadAnswerDoesNotKeepTheSpareTurn() throws Exception {
+    byte[] load = command("{\"op\": \"load\", \"dictionary\": \"overload\"}");
+    try (TestGateway gateway = TestGateway.start(cli, "--timeout", 40);
+        RawFlight flight = RawFlight.connect(gateway)) {
+      List<RawFlight.Call> first = List.of(flight.begin(longCall()), flight.begin(longCall()));
+      gateway.awaitMetric(RUNNING + "2.0");
+      first.forEach(RawFlight.Call::end);
+      RawFlight.Call third = flight.begin(longCall()).end();
+      gateway.awaitMetric(RUNNING + "3.0");
+
+      assertThat(flight.call(List.of(load, batch("ann"), RawFlight.commit())).getCode())
+          .isEqualTo(Status.Code.OK);
+      assertThat(flight.call(SMALL_CALL).getCode()).isEqualTo(Status.Code.OK);
+      assertThat(third.read().getCode()).isIn(Status.Code.CANCELLED, Status.Code.DEADLINE_EXCEEDED);
+      assertThat(first).allMatch(call -> call.read().isOk());
+    }
   }
 
   @Test

@@ -26,6 +26,7 @@ import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
+import dev.permacode.gateway.service.Turns;
 import dev.permacode.web.Gate;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -57,7 +58,7 @@ public final class BulkCalls {
     this.lanes = budget.lanes(scheduler.parallelism());
   }
 
-  void answer(Streams streams, Optional<Identity> caller, Gate.Pass turn) {
+  void answer(Streams streams, Optional<Identity> caller, Turns.Turn turn, CallEnd end) {
     // Every role may read. Without TLS, whoever is let in may also load.
     Role role = caller.map(Identity::role).orElse(Role.LOAD);
     Fields fields = new Fields(streams.command());
@@ -66,10 +67,12 @@ public final class BulkCalls {
         switch (op) {
           case "load" -> {
             role.require(Role.LOAD);
+            end.awaitTurn(turn::beginLoad);
             yield () -> load(fields.whole(Request.Load::bulk), streams, caller);
           }
           case "get_or_assign" -> {
             role.require(Role.LOAD);
+            end.awaitTurn(turn::beginLoad);
             yield () -> getOrAssign(fields.whole(Request.Assign::of), streams, caller, turn);
           }
           case "encode" -> () -> encode(fields.whole(Request.Encode::of), streams);

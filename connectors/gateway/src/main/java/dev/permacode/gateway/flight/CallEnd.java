@@ -1,12 +1,12 @@
 package dev.permacode.gateway.flight;
 
-import dev.permacode.web.Gate;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,8 @@ final class CallEnd extends ServerStreamTracer {
     }
   }
 
-  /** Waits at the gate only for as long as the caller does. */
-  Gate.Pass enter(Gate gate) {
+  /** Waits for a turn only for as long as the caller does. */
+  <T> T awaitTurn(Supplier<T> waiting) {
     synchronized (this) {
       if (over) {
         throw Status.CANCELLED.asRuntimeException();
@@ -54,7 +54,7 @@ final class CallEnd extends ServerStreamTracer {
       waitingForTurn = Thread.currentThread();
     }
     try {
-      return gate.enter();
+      return waiting.get();
     } finally {
       synchronized (this) {
         waitingForTurn = null;

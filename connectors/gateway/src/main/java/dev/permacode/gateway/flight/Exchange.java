@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.arrow.flight.impl.Flight.FlightData;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,14 @@ final class Exchange extends ServerCall.Listener<FlightData> {
   private static final ByteString COMMIT = ByteString.copyFromUtf8("commit");
   private static final int READ_AHEAD_MESSAGES = 2;
   private static final int WRITE_AHEAD_BYTES = 4 << 20;
+  private static final long NANOS_BETWEEN_LOOKS = TimeUnit.SECONDS.toNanos(1);
 
   private final ServerCall<FlightData, FlightData> call;
   private final Duration idleLimit;
   private final Runnable checkCaller;
   private final Queue<FlightData> received = new ArrayDeque<>();
+  private Predicate<Duration> isTooSilent = _ -> false;
+  private boolean hasReadOnlyCommand;
   private boolean ended;
   private boolean cancelled;
   private boolean commitAsked;
@@ -51,15 +55,22 @@ final class Exchange extends ServerCall.Listener<FlightData> {
     call.request(messages);
   }
 
-  /** A call's streams share the room for its answer. */
-  void becomeOneOf(int streams) {
+  /** Such a silence ends the call before the idle limit. */
+  void giveUpOn(Predicate<Duration> silence) {
+    isTooSilent = silence;
+  }
+
+  /** A call's streams share its turn, and the room for its answer. */
+  void becomeOneOf(int streams, Exchange first) {
+    isTooSilent = first.isTooSilent;
     writeAheadBytes = WRITE_AHEAD_BYTES / streams;
     call.setOnReadyThreshold(writeAheadBytes);
   }
 
-  /** Starts reading, and returns the descriptor's command. */
+  /** The descriptor's command. No row is read yet, since the call may have to wait again. */
   synchronized byte[] command() {
-    readAhead(READ_AHEAD_MESSAGES);
+    readAhead(1);
+    hasReadOnlyCommand = true;
     await(() -> ended || !received.isEmpty(), "sent nothing");
     // It stays in the queue, since the first message may carry the schema as well.
     FlightData first = received.peek();
@@ -81,6 +92,10 @@ final class Exchange extends ServerCall.Listener<FlightData> {
 
   /** The next message of the client's table, or null at its end. */
   synchronized @Nullable IpcMessage receive() {
+    if (hasReadOnlyCommand) {
+      readAhead(READ_AHEAD_MESSAGES - 1);
+      hasReadOnlyCommand = false;
+    }
     while (true) {
       await(() -> ended || !received.isEmpty(), "sent nothing, and didn't call done_writing,");
       FlightData next = received.poll();
@@ -161,10 +176,11 @@ final class Exchange extends ServerCall.Listener<FlightData> {
   }
 
   void await(BooleanSupplier condition, String otherwise) {
+    long start = System.nanoTime();
     if (!comesTrue(condition, idleLimit)) {
+      long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start);
       throw failure(
-          Status.DEADLINE_EXCEEDED,
-          "The client %s for %d s.".formatted(otherwise, idleLimit.toSeconds()));
+          Status.DEADLINE_EXCEEDED, "The client %s for %d s.".formatted(otherwise, seconds));
     }
     checkMayGoOn();
   }
@@ -173,12 +189,13 @@ final class Exchange extends ServerCall.Listener<FlightData> {
   private synchronized boolean comesTrue(BooleanSupplier condition, Duration time) {
     long start = System.nanoTime();
     while (!cancelled && !condition.getAsBoolean()) {
-      long left = time.toNanos() - (System.nanoTime() - start);
-      if (left <= 0) {
+      long waited = System.nanoTime() - start;
+      long left = time.toNanos() - waited;
+      if (left <= 0 || isTooSilent.test(Duration.ofNanos(waited))) {
         return false;
       }
       try {
-        TimeUnit.NANOSECONDS.timedWait(this, left);
+        TimeUnit.NANOSECONDS.timedWait(this, Math.min(left, NANOS_BETWEEN_LOOKS));
       } catch (InterruptedException e) {
         throw failure(Status.UNAVAILABLE, "The gateway is stopping.");
       }

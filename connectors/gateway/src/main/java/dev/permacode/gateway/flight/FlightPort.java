@@ -10,7 +10,6 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.gateway.Settings;
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Turns;
-import dev.permacode.web.Gate;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Grpc;
@@ -127,13 +126,15 @@ public final class FlightPort implements AutoCloseable {
   }
 
   private Status answerInTurn(Streams streams, Optional<Identity> caller, CallEnd end) {
-    try (Gate.Pass turn = end.enter(turns)) {
+    try (Turns.Turn turn = end.awaitTurn(turns::enter)) {
+      streams.runIn(turn);
       Status status =
           outcomeOf(
               () -> {
-                calls.answer(streams, caller, turn);
+                calls.answer(streams, caller, turn, end);
                 return Status.OK;
               });
+      turn.beginAnswer();
       boolean keepsTurn = !turn.tradeForRoom(streams.finish());
       boolean hadItsTime = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
       streams.deliverOrReset(keepsTurn && hadItsTime ? Duration.ZERO : settings.idleLimit());

@@ -3,6 +3,7 @@ package dev.permacode.gateway.flight;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Identity;
 import dev.permacode.gateway.arrow.IpcMessage;
+import dev.permacode.gateway.service.Turns;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,11 +28,17 @@ final class Streams {
   private final List<Exchange> all = new ArrayList<>();
   private List<Tickets.Ticket> tickets = List.of();
   private int nextToWrite;
+  private Runnable beginAnswer = () -> {};
 
   Streams(Exchange first, Tickets office) {
     this.office = office;
     this.first = first;
     all.add(first);
+  }
+
+  void runIn(Turns.Turn turn) {
+    beginAnswer = turn::beginAnswer;
+    first.giveUpOn(turn::isForfeitAfter);
   }
 
   byte[] command() {
@@ -48,7 +55,7 @@ final class Streams {
     first.await(
         () -> tickets.stream().allMatch(it -> it.holder != null), "did not open all its streams");
     tickets.forEach(it -> all.add(Objects.requireNonNull(it.holder)));
-    all.forEach(stream -> stream.becomeOneOf(count));
+    all.forEach(stream -> stream.becomeOneOf(count, first));
   }
 
   /** Each gives its stream's next message, or null at its end. */
@@ -61,6 +68,7 @@ final class Streams {
   }
 
   void sendSchema(IpcMessage schema) {
+    beginAnswer.run();
     all.forEach(stream -> stream.send(schema));
   }
 

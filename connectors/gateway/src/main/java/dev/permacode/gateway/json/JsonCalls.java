@@ -47,8 +47,8 @@ public final class JsonCalls {
 
   public List<Route> routes(Turns turns) {
     return List.of(
-        route("load", Role.LOAD, this::load).behind(turns),
-        route("get_or_assign", Role.LOAD, this::getOrAssign).behind(turns),
+        route("load", Role.LOAD, this::load).behind(turns::enterToLoad),
+        route("get_or_assign", Role.LOAD, this::getOrAssign).behind(turns::enterToLoad),
         route("encode", Role.READ, (fields, _) -> encode(fields)).behind(turns),
         route("decode", Role.READ, (fields, _) -> decode(fields)).behind(turns));
   }

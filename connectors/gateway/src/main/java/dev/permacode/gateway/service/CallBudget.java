@@ -28,9 +28,12 @@ public record CallBudget(int calls, long bytesPerCall) {
     return new CallBudget(calls, heapBytes / calls);
   }
 
-  /** What a call keeps in memory until its answer. The rest goes to a temporary file. */
+  /**
+   * What a call keeps in memory until its answer. The rest goes to a temporary file. It leaves a
+   * share for the {@linkplain Turns spare turn}.
+   */
   public long keptBytes() {
-    return bytesPerCall * 3 / 8;
+    return bytesPerCall * 3 / 8 * calls / (calls + 1);
   }
 
   /** A call holds three messages, and the categories of a dictionary-encoded column. */

@@ -5,49 +5,155 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.web.Gate;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a few calls run at once, in the order of their coming. A call counts until its answer has
  * left: by its turn, or by its share of the room for unread answers.
+ *
+ * <p>A load may wait long for the cluster, and an answer for its reader. While those have every
+ * turn, there is one spare. It goes to no load if loads may be what is stuck, and a silent caller
+ * can't keep it from others.
  */
 public final class Turns implements Gate {
   /** What an unread answer holds beside its bytes, such as a thread. */
   private static final int BYTES_PER_ANSWER = 64 << 10;
 
+  private enum Step {
+    READING,
+    LOADING,
+    ANSWERING
+  }
+
   private final int atOnce;
   private final int mostWaiting;
   private final Duration patience;
-  private final Semaphore free;
   private final Semaphore roomForAnswers;
-  private final LongAdder refused = new LongAdder();
+  private final NavigableSet<Turn> queue = new TreeSet<>(Comparator.comparingLong(it -> it.number));
+  private final Set<Turn> holders = new HashSet<>();
+  private @Nullable Turn spare;
+  private long arrivals;
+  private long refused;
 
   public Turns(CallBudget budget, int mostWaiting, Duration patience) {
     this.atOnce = budget.calls();
     this.mostWaiting = mostWaiting;
     this.patience = patience;
-    this.free = new Semaphore(atOnce, true);
     this.roomForAnswers = new Semaphore(budget.unreadBytes());
   }
 
   /** Waits for a turn. An interrupt means that nobody wants it any more. */
   @Override
-  public Pass enter() {
-    try {
-      if (waiting() < mostWaiting && free.tryAcquire(patience.toNanos(), NANOSECONDS)) {
-        return new Turn();
-      }
-      refused.increment();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    throw PermacodeException.unavailable(
-        "The gateway is busy with other calls. Try again, or start it with more --calls.");
+  public Turn enter() {
+    return arrive(Step.READING).await();
   }
 
-  private final class Turn implements Pass {
-    private Runnable release = free::release;
+  public Turn enterToLoad() {
+    return arrive(Step.LOADING).await();
+  }
+
+  private synchronized Turn arrive(Step step) {
+    Turn turn = new Turn(arrivals++, step);
+    queue.add(turn);
+    deal();
+    if (queue.size() > mostWaiting) {
+      // Loads that are stuck must not fill the queue against reads.
+      Turn last =
+          queue.reversed().stream().filter(it -> it.step == Step.LOADING).findFirst().orElse(turn);
+      queue.remove(last);
+      last.called.release();
+    }
+    return turn;
+  }
+
+  private void deal() {
+    while (holders.size() < atOnce && (spare != null || !queue.isEmpty())) {
+      Turn next = spare == null ? call(queue.first()) : spare;
+      holders.add(next);
+      spare = null;
+    }
+    if (spare == null && holders.stream().noneMatch(it -> it.step == Step.READING)) {
+      boolean loadsMayBeStuck = holders.stream().anyMatch(it -> it.step == Step.LOADING);
+      spare =
+          queue.stream()
+              .filter(it -> it.step != Step.LOADING || !loadsMayBeStuck)
+              .findFirst()
+              .map(this::call)
+              .orElse(null);
+    }
+  }
+
+  private Turn call(Turn next) {
+    queue.remove(next);
+    next.called.release();
+    return next;
+  }
+
+  public final class Turn implements Pass {
+    private final long number;
+    private final long arrivedNanos = System.nanoTime();
+    private final Semaphore called = new Semaphore(0);
+    private Step step;
+    private int roomBytes;
+
+    private Turn(long number, Step step) {
+      this.number = number;
+      this.step = step;
+    }
+
+    private Turn await() {
+      try {
+        var _ =
+            called.tryAcquire(patience.toNanos() - (System.nanoTime() - arrivedNanos), NANOSECONDS);
+        synchronized (Turns.this) {
+          called.drainPermits();
+          if (equals(spare) || holders.contains(this)) {
+            return this;
+          }
+          refused++;
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+      close();
+      throw PermacodeException.unavailable(
+          "The gateway is busy with other calls. Try again, or start it with more --calls.");
+    }
+
+    /** The call has turned out to be a load. With the spare turn, it may have to wait again. */
+    public Turn beginLoad() {
+      synchronized (Turns.this) {
+        step = Step.LOADING;
+        if (equals(spare)) {
+          spare = null;
+          queue.add(this);
+        } else {
+          called.release();
+        }
+        deal();
+      }
+      return await();
+    }
+
+    public void beginAnswer() {
+      synchronized (Turns.this) {
+        step = Step.ANSWERING;
+        deal();
+      }
+    }
+
+    /** Whether a caller that has been silent for so long must give way to those who wait. */
+    public boolean isForfeitAfter(Duration silence) {
+      synchronized (Turns.this) {
+        return equals(spare) && !queue.isEmpty() && silence.compareTo(patience.dividedBy(4)) >= 0;
+      }
+    }
 
     @Override
     public boolean tradeForRoom(int answerBytes) {
@@ -55,26 +161,33 @@ public final class Turns implements Gate {
       if (!roomForAnswers.tryAcquire(bytes)) {
         return false;
       }
-      release.run();
-      release = () -> roomForAnswers.release(bytes);
+      close();
+      roomBytes = bytes;
       return true;
     }
 
     @Override
     public void close() {
-      release.run();
+      roomForAnswers.release(roomBytes);
+      roomBytes = 0;
+      synchronized (Turns.this) {
+        queue.remove(this);
+        holders.remove(this);
+        spare = equals(spare) ? null : spare;
+        deal();
+      }
     }
   }
 
-  public int running() {
-    return atOnce - free.availablePermits();
+  public synchronized int running() {
+    return holders.size() + (spare == null ? 0 : 1);
   }
 
-  public int waiting() {
-    return free.getQueueLength();
+  public synchronized int waiting() {
+    return queue.size();
   }
 
-  public long refused() {
-    return refused.sum();
+  public synchronized long refused() {
+    return refused;
   }
 }

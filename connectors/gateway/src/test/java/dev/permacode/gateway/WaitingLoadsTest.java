@@ -1,0 +1,67 @@
+package dev.permacode.gateway;
+
+import static dev.permacode.gateway.RawFlight.batch;
+import static dev.permacode.gateway.RawFlight.command;
+import static dev.permacode.gateway.RawFlight.commit;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.SharedCluster;
+import dev.permacode.testkit.TestCluster;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loads that don't end have every turn, and more wait. Reads go on. */
+@ExtendWith(SharedCluster.class)
+final class WaitingLoadsTest {
+  private static Cli cli;
+
+  @BeforeAll
+  static void create(TestCluster cluster, @TempDir Path folder) throws Exception {
+    cli = cluster.cli(folder);
+    cli.run("create", "stuck").succeeded();
+  }
+
+  @Test
+  void overJson() throws Exception {
+    String load = "{\"dictionary\": \"stuck\", \"values\": [\"ann\"]}";
+    byte[] decode = "{\"dictionary\": \"stuck\", \"version\": 0, \"codes\": []}".getBytes(UTF_8);
+    try (TestGateway gateway = TestGateway.start(cli);
+        HeldCall first = HeldCall.begin(gateway, "load");
+        var _ = HeldCall.begin(gateway, "get_or_assign")) {
+      gateway.awaitMetric("permacode_gateway_calls_running{port=\"http\"} 2.0");
+      try (HeldCall third = HeldCall.begin(gateway, "load")) {
+        gateway.awaitMetric("permacode_gateway_calls_waiting{port=\"http\"} 1.0");
+
+        assertThat(gateway.curl("decode", decode).out()).endsWith("200");
+        assertThat(first.finish(load)).contains("codes");
+        assertThat(third.finish(load)).contains("codes");
+      }
+    }
+  }
+
+  @Test
+  void overFlightEvenWithAFullQueue() throws Exception {
+    List<byte[]> load =
+        List.of(command("{\"op\": \"load\", \"dictionary\": \"stuck\"}"), batch("ann"), commit());
+    byte[] encode =
+        command("{\"op\": \"encode\", \"dictionary\": \"stuck\", \"missing\": \"null\"}");
+    try (TestGateway gateway = TestGateway.start(cli, "--timeout", 600);
+        RawFlight flight = RawFlight.connect(gateway)) {
+      List<RawFlight.Call> loads = Stream.generate(() -> flight.begin(load)).limit(130).toList();
+      gateway.awaitMetric("permacode_gateway_calls_waiting{port=\"flight\"} 128.0");
+
+      assertThat(flight.call(List.of(encode, batch("ann"))).getCode()).isEqualTo(Status.Code.OK);
+      loads.forEach(RawFlight.Call::end);
+      // The last may have given the read its place in the queue.
+      assertThat(loads).filteredOn(call -> !call.read().isOk()).hasSizeLessThan(2);
+    }
+  }
+}

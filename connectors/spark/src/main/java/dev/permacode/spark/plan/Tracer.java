@@ -143,7 +143,7 @@ final class Tracer {
         cached(
             filler,
             Catalyst.output(filler).get(position),
-            ofCaches.computeIfAbsent(filler, Listings::new));
+            ofCaches.computeIfAbsent(filler, absent -> new Listings(filler)));
       } else if (plan instanceof LogicalQueryStage stage) {
         column(stage.logicalPlan(), position, listings);
       } else if (plan instanceof Union) {

@@ -220,7 +220,6 @@ public final class FolderOutlet implements Outlet, Closeable {
       return top.location().names().stream().allMatch(OutputFolder::isBookkeeping);
     }
     return request.has(APPEND)
-        && !top.head().state().wasForgotten()
         && !Floors.isSummedUp(top)
         && !top.hasEverHad(request.revision().idDigest());
   }

@@ -143,4 +143,15 @@ final class FloorsTest extends OneLake {
     assertHolds("a");
     refuseAndMiss("a=y --id h --append --revision 2", "--id g");
   }
+
+  @Test
+  void aNewHourOfAForgottenFolderIsMissed() throws IOException {
+    load("a --id g --append");
+    delete("out/a.txt");
+    delete("out/_permacode-");
+    assertThat(forgetting.deleted(lake.at("out"))).isOne();
+    refuseAndMiss("b --id h --append", "--revision 2 and --overwrite");
+    load("b --id h --append --revision 2 --overwrite");
+    assertHolds("b");
+  }
 }

@@ -191,11 +191,12 @@ final class PublishingTest extends OneLake {
     load("b --command bitmap --overwrite");
   }
 
-  @Test
-  void aRunDoesNotTakeItsRivalsManifestForItsOwn() {
+  @ParameterizedTest
+  @ValueSource(strings = {"a=y", "a=y --revision 2"})
+  void aRunDoesNotTakeItsRivalsManifestForItsOwn(String rival) {
     Lake.Run first = stallAfter("a", "create .*/log/_1");
     store.uploads.clear();
-    load("a=y");
+    load(rival);
     assertThat(finish(first)).contains("removed or changed");
   }
 

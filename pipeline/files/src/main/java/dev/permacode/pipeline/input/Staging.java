@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -127,10 +127,7 @@ final class Staging {
   }
 
   private static Signs read(Location folder) throws IOException {
-    SortedMap<String, Location.Status> hidden = new TreeMap<>();
-    for (String start : folder.mayHave(Set.of("_", "."))) {
-      hidden.putAll(folder.list(start));
-    }
+    Map<String, Location.Status> hidden = candidatesIn(folder);
     List<Staged> level = new ArrayList<>();
     hidden.forEach(
         (name, status) -> {
@@ -146,6 +143,24 @@ final class Staging {
     }
     boolean hasHadoops = hidden.containsKey(HADOOPS) && !Search.isPhantom(folder.resolve(HADOOPS));
     return new Signs(hidden.get(SUCCESS), hasHadoops, files);
+  }
+
+  private static Map<String, Location.Status> candidatesIn(Location folder) throws IOException {
+    if (folder instanceof LocalFile) {
+      // A home folder may have hidden links and mounts that fail when they are asked about.
+      return folder.statuses(
+          folder.names().stream()
+              .filter(
+                  name ->
+                      name.equals(SUCCESS)
+                          || (FileNames.isHidden(name) && FileNames.isUnfinished(name)))
+              .collect(Collectors.toSet()));
+    }
+    Map<String, Location.Status> hidden = new TreeMap<>();
+    for (String start : folder.mayHave(Set.of("_", "."))) {
+      hidden.putAll(folder.list(start));
+    }
+    return hidden;
   }
 
   private static void sortOut(

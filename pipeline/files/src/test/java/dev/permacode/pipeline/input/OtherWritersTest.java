@@ -89,4 +89,11 @@ final class OtherWritersTest {
     Files.createFile(folder.resolve("in/hour=8"));
     assertThat(find("in").files()).extracting(InputFile::name).contains("hour=8");
   }
+
+  @Test
+  void aBrokenHiddenEntryBesideANamedFileIsNoConcernOfIts() throws Exception {
+    write("home/a.txt");
+    Files.createSymbolicLink(folder.resolve("home/.loop"), Path.of(".loop"));
+    assertThat(find("home/a.txt").files()).hasSize(1);
+  }
 }

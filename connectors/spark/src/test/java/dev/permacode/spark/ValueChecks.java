@@ -201,7 +201,7 @@ class ValueChecks extends Checks {
     assertThat(plain.latest().size()).isEqualTo(hex.size());
     assertThat(column(asText, "id_code")).isEqualTo(codes);
     assertThat(column(users().load(bytes, "id").frame(), "id_code")).isEqualTo(codes);
-    Dataset<Row> decoded = users().at(1).decode(asText, "id_code");
+    Dataset<Row> decoded = users().at(1).decodeBinary(asText, "id_code");
     assertThat(column(decoded.selectExpr("hex(id_code_value) AS h"), "h")).isEqualTo(hex);
   }
 

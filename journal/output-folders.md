@@ -128,6 +128,7 @@ The wider model found these in the first draft of the fix:
 - A run whose drafts had expired took a rival's manifest of the same name for its own, and exited with 0. So did one that a higher revision had followed.
 - Another id took a name that a lost manifest had yet to fill, and lost it to that run's retry.
 - A `forget --id` that was refused late left its own note.
+- A run that went on after `forget NOTE` had only one note, which readers took for a late copy. It now names its files again after each survey.
 - A killed restatement deleted the list by which an appended id finds its partitions. Revisions above 1 now look through the folders below.
 
 ## Before revisions

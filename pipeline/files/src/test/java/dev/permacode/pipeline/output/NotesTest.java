@@ -91,4 +91,15 @@ final class NotesTest extends OneLake {
     failAtCommit("a eu/b eu/c");
     assertUnreadable("out", "failed");
   }
+
+  @Test
+  void aRunThatGoesOnAfterItWasForgottenIsMissedAsBefore() throws IOException {
+    load("a eu/b");
+    Lake.Run run = stallAfter("eu/c --revision 2", "create .*/out/_permacode/open/.*_0_1_");
+    forgetNotes();
+    stallAfter(run.actor, "publish .*json");
+    run.actor.kill();
+    assertUnreadable("out", "/lake/out is incomplete");
+    assertThat(lake.alone(LoadLine.of("z --revision 2 --overwrite"))).contains("eu/c");
+  }
 }

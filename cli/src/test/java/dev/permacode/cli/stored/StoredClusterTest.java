@@ -104,8 +104,8 @@ final class StoredClusterTest {
           assertThat(users.load(seven).codes().array()).containsExactly(size + 1);
         }
       }
-      readOutputs(cluster.cli(folder), isEarly);
-      rerunOutputs(cluster.cli(folder), stored);
+      readOutputs(cliOf(cluster), isEarly);
+      rerunOutputs(cliOf(cluster), stored);
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
         // At new addresses a named witness is not the cluster's until it is resumed.
@@ -167,7 +167,7 @@ final class StoredClusterTest {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
       start(stored, cluster);
-      Cli cli = cluster.cli(folder);
+      Cli cli = cliOf(cluster);
       for (String name : List.of("devices", "tablets")) {
         List<String> rows = Files.readAllLines(folder.resolve(name + "/" + name + "-1.csv"));
         List<String[]> cells = rows.stream().skip(1).map(row -> row.split(",", -1)).toList();
@@ -195,7 +195,7 @@ final class StoredClusterTest {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
       start(stored, cluster);
-      Cli cli = cluster.cli(folder);
+      Cli cli = cliOf(cluster);
       readEveryJob(cli);
       cli.run("adopt", "jobs").failed(1, "load killed", "permacode forget");
       Path claim = filesNamed(folder.resolve("jobs/unfinished"), ".*\\.claim").getFirst();
@@ -220,7 +220,7 @@ final class StoredClusterTest {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
       start(stored, cluster);
-      Cli cli = cluster.cli(folder);
+      Cli cli = cliOf(cluster);
 
       readEveryJob(cli);
       try (Permacode client = Permacode.connect(cluster.address())) {
@@ -248,7 +248,7 @@ final class StoredClusterTest {
               Frame.decode(WitnessEntry.class, Files.readAllBytes(entry), "entry").dictionaries())
           .hasSize(9);
       start(stored, cluster);
-      Cli cli = cluster.cli(folder);
+      Cli cli = cliOf(cluster);
       assertThat(cli.run("upgrade").succeeded().out()).contains("level " + FormatLevel.newest());
       cluster.stop().succeeded();
       cluster.start().succeeded();
@@ -362,10 +362,15 @@ final class StoredClusterTest {
     assertThat(versions.getLast().size()).isEqualTo(answers.versions().getLast().size());
   }
 
+  /** A client that had seen another test's copy go on would refuse to resume this one. */
+  private Cli cliOf(TestCluster cluster) throws IOException {
+    return cluster.cli(folder).with("XDG_STATE_HOME", folder.resolve("state"));
+  }
+
   private void start(StoredCluster stored, TestCluster cluster) throws Exception {
     if (showsAsACopy(stored)) {
       cluster.start().failed(1, "resume --nothing-lost");
-      cluster.cli(folder).run("resume", "--nothing-lost").succeeded();
+      cliOf(cluster).run("resume", "--nothing-lost").succeeded();
     }
     cluster.start().succeeded();
   }

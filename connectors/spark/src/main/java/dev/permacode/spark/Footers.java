@@ -36,6 +36,7 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
+import scala.Tuple2;
 
 /** Reads a column's mark from each Parquet file of a scan, since Spark looks at one at most. */
 record Footers(SerializableConfiguration hadoop, String column) implements Serializable {
@@ -54,7 +55,11 @@ record Footers(SerializableConfiguration hadoop, String column) implements Seria
     int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
     JavaRDD<Found> found =
         context
-            .parallelize(files, tasks)
+            // Kryo can't write records.
+            .parallelize(
+                files.stream().map(it -> new Tuple2<>(it.path(), it.writtenMillis())).toList(),
+                tasks)
+            .map(file -> new Listed(file._1(), file._2()))
             .mapPartitions(some -> List.of(footers.findIn(some)).iterator());
     Evidence all = new Evidence();
     Map<String, Long> times = new HashMap<>();

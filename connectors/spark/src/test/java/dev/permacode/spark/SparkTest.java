@@ -69,6 +69,7 @@ class SparkTest {
   static Stream<Driver> withScala213AndKryo() {
     return Stream.of(
         new Driver("3.5.10", "2.13", List.of(FaultChecks.class)),
+        new Driver("3.5.10", "2.13", List.of(VerifiedChecks.class)),
         new Driver("3.5.10", "2.13", List.of(ValueChecks.class, SpellingChecks.class)));
   }
 

@@ -56,7 +56,7 @@ final class WitnessPlants {
           new Plant(
               "a forked dictionary's head is written to the witness",
               "test WitnessTest theResumeOfAnotherDictionaryConfirmsNoFork",
-              new Edit(ROUND, "fork(it.dictionary()).isEmpty()", "true")),
+              new Edit(ROUND, "fork(it.dictionary()).isEmpty()).toList()", "true).toList()")),
           new Plant(
               "a lost rename goes unnoticed",
               "test HousekeepingTest aRestoreFromBeforeASwapOfNamesStopsLoads",

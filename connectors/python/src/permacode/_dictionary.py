@@ -3,6 +3,7 @@
 import os
 import uuid
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Generic, Literal, Self, TypeVar
@@ -17,6 +18,8 @@ from ._marks import MARK, SEAL, Seal, key_in_table, note_of
 
 Table = TypeVar("Table")
 _MOST_STREAMS = 4
+_NOT_ARROWS = (pa.ArrowException, OverflowError, TypeError, UnicodeError)
+_SHAPES_OF_KINDS = {"uuid": "^[-{}0-9a-fA-F]{32,38}$", "integer": "^-?[0-9]+$"}
 
 
 @dataclass(frozen=True)
@@ -34,11 +37,21 @@ class Coded(Generic[Table]):
     def to_arrow(self) -> pa.Table:
         """The table with its mark where a Parquet file keeps it, for the command and Spark."""
         frame = frame_of(self.table)
-        arrow = frame.to_arrow()
+        try:
+            arrow = frame.to_arrow()
+        except _NOT_ARROWS as failure:
+            raise Refused(
+                f"A column or the index has no one type of Arrow's: {failure}. Convert it, or leave"
+                " an index out with table.reset_index(drop=True, inplace=True)."
+            ) from None
         notes = arrow.schema.metadata or {}
         # pandas and Polars can change a table in place.
-        needs_mark = self.column in frame.names() and not frame.own_mark(self.column)
-        if needs_mark and self._seal.fits(arrow[self.column]):
+        if self.column in frame.names() and not frame.own_mark(self.column):
+            if not self._seal.fits(arrow[self.column]):
+                raise Refused(
+                    f"The codes of {self.column!r} were changed after the call, so its mark may not"
+                    " be theirs. Drop that column, and encode the table again."
+                )
             for key, note in (MARK, self.mark), (SEAL, str(self._seal)):
                 notes[key_in_table(key, self.column).encode()] = note
         return arrow.replace_schema_metadata(notes)
@@ -149,12 +162,16 @@ class Dictionary:
         # Only the dictionary knows which spellings are one value.
         facts = decoded.schema.metadata
         pin = {"version": int(facts[b"version"]), MARK: facts[MARK.encode()].decode()}
-        request = {"op": "encode", "missing": "null", "as": kind, **pin}
-        try:
-            again = self._call(request, values.filter(in_doubt)).column(0)
-        except Refused:
-            return False
-        return bool(again.equals(codes.column(0).filter(in_doubt).cast(again.type)))
+        cells, answers, given = (it.filter(in_doubt) for it in (cells, answers, codes.column(0)))
+        for reading in [kind] if kind else [None, *_kinds_that_give(answers)]:
+            request = {"op": "encode", "missing": "null", "as": reading, **pin}
+            with suppress(Refused, pa.ArrowInvalid):
+                # The command takes whole floats for integers, and the gateway takes no floats.
+                sent = cells.cast(pa.int64()) if pa.types.is_floating(cells.type) else cells
+                again = self._call(request, pa.table({"values": sent})).column(0)
+                if again.equals(given.cast(again.type)):
+                    return True
+        return False
 
     def _code(
         self, table: Table, column: str, kind: str | None, request: Mapping[str, object]
@@ -180,6 +197,15 @@ class Dictionary:
         return self._caller.call({**request, "dictionary": self.name}, column)
 
 
+def _kinds_that_give(decoded: pa.ChunkedArray) -> list[str]:
+    """The command's files don't tell what their values were read as."""
+    return [
+        kind
+        for kind, shape in _SHAPES_OF_KINDS.items()
+        if pc.all(pc.match_substring_regex(decoded, shape)).as_py()
+    ]
+
+
 def _column_of(table: object, column: str, new_name: str) -> pa.Table:
     frame = frame_of(table)
     if new_name in frame.names():
@@ -194,7 +220,7 @@ def _sendable(frame: Frame, column: str) -> pa.Table:
         arrow = frame.column(column)
         field = arrow.field(0).with_type(_plain(arrow.field(0).type))
         chunks = [_spelled_out(chunk, field.type) for chunk in arrow.column(0).chunks]
-    except (pa.ArrowException, OverflowError, TypeError, UnicodeError) as failure:
+    except _NOT_ARROWS as failure:
         raise Refused(f"The column {column!r} has no one type of Arrow's: {failure}") from None
     return arrow.set_column(0, field, pa.chunked_array(chunks, field.type))
 

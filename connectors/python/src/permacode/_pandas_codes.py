@@ -22,9 +22,23 @@ class MarkedCodes(ArrowExtensionArray):
     def __getitem__(self, item: Any) -> Any:
         return marked(super().__getitem__(item), self.mark)
 
+    def _mark_with(self, added: Any) -> str | None:
+        is_null = added is None or (pd.api.types.is_scalar(added) and pd.isna(added))
+        return (
+            self.mark if is_null or mark_of(getattr(added, "array", added)) == self.mark else None
+        )
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        mark = self._mark_with(value)
+        super().__setitem__(key, value)
+        marked(self, mark)
+
+    def fillna(self, value: Any = None, *more: Any, **options: Any) -> Any:
+        return marked(super().fillna(value, *more, **options), self._mark_with(value))
+
     def take(self, indices: Any, allow_fill: bool = False, fill_value: Any = None) -> Any:
         taken = super().take(indices, allow_fill=allow_fill, fill_value=fill_value)
-        return marked(taken, self.mark if pd.isna(fill_value) else None)
+        return marked(taken, self._mark_with(fill_value))
 
     def copy(self) -> Any:
         return marked(super().copy(), self.mark)
@@ -44,6 +58,10 @@ class MarkedCodes(ArrowExtensionArray):
         marked(counts.index.array, self.mark)
         return counts
 
+    def _groupby_op(self, *, how: str, **options: Any) -> Any:
+        cells = super()._groupby_op(how=how, **options)  # type: ignore[misc]  # The stubs lack it.
+        return marked(cells, self.mark if how in ("first", "last", "min", "max") else None)
+
     @classmethod
     def _concat_same_type(cls, to_concat: Sequence[Any]) -> Any:
         mark, *others = {mark_of(part) for part in to_concat}
@@ -56,7 +74,7 @@ class MarkedCodes(ArrowExtensionArray):
 
 
 def marked(fresh: Any, mark: str | None) -> Any:
-    """Marks an array that has just been made. A single cell stays as it is."""
+    """Marks an array that has just been made or changed. A single cell stays as it is."""
     if isinstance(fresh, MarkedCodes):
         fresh._marked = (fresh.__arrow_array__(), mark)
     return fresh

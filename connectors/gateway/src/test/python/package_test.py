@@ -12,6 +12,7 @@ from pickle import dumps, loads
 from threading import Thread
 from typing import Any
 from unittest.mock import patch
+from uuid import UUID
 
 import flight_caller
 import numpy as np
@@ -109,6 +110,8 @@ class Package(unittest.TestCase):
             self.assertEqual(saved.to_pandas().index.tolist(), indexed.index.tolist())
         saved = self.users.load(table.iloc[[3, 0, 1]], "u").to_arrow()
         self.assertEqual(saved.column_names, [*table.columns, "u_code"])
+        with self.assertRaisesRegex(permacode.Refused, "reset_index"):
+            self.users.load(table.set_axis([1, 2, 3, "all"]), "u").to_arrow()
 
     def test_a_gateway_that_is_away_is_dialled_as_often_as_a_call_is_tried(self) -> None:
         table = pa.table({"u": USERS})
@@ -225,11 +228,26 @@ class Marks(unittest.TestCase):
             ours.assign(u_code=ours.u_code.shift(1, fill_value=1)),
             ours.assign(u_code=51 - ours.u_code),
             pd.concat([ours, moved]),
+            ours[ours.u_code < 4].assign(n=0).groupby("n").sum(),
             ours[:9].merge(moved, on="u_code", how="outer"),
         ):
             self.assert_refused(table)
         hour.table["u_code"] = theirs.to_numpy()
-        self.assertNotIn(b"permacode.mark.u_code", hour.to_arrow().schema.metadata)
+        with self.assertRaisesRegex(permacode.Refused, "were changed"):
+            hour.to_arrow()
+
+    def test_in_pandas_a_code_may_be_nulled(self) -> None:
+        hour = self.users.load(pd.DataFrame(self.rows), "u")
+        hour.table.loc[hour.table.n == 0, ["u", "u_code"]] = None
+        self.assertEqual(self.decoded(hour.to_arrow().drop("u")), (None, *self.names[1:]))
+
+    def test_the_commands_output_passes_whatever_its_values_were_read_as(self) -> None:
+        one = UUID(int=7 << 90)
+        for kind, cell, value in ("uuid", one.bytes, str(one)), ("integer", 7.0, "7"):
+            pq.write_table(pa.table({"u": [cell, None]}), f"{kind}.parquet")
+            options = ["--column=u", f"--as={kind}", f"--out={kind}"]
+            flight_caller.permacode("load", self.users.name, f"{kind}.parquet", *options)
+            self.assertEqual(self.decoded(pq.read_table(kind)), (value, None))
 
     def test_in_pandas_a_mark_goes_with_its_codes(self) -> None:
         ours = self.users.load(pd.DataFrame(self.rows), "u").table.drop(columns="u")
@@ -242,6 +260,11 @@ class Marks(unittest.TestCase):
             pd.DataFrame({"u_code": few.u_code.unique()}),
             pd.DataFrame({"n": range(9)}).merge(ours),
             pd.concat([few[:4], few[4:]]),
+            few.groupby("n").first(),
+            few.groupby("n").u_code.max().reset_index(),
+            few[:5].merge(few[3:], on="u_code", how="outer"),
+            few[:5].merge(few, on="u_code", how="right"),
+            few.assign(u_code=few.u_code.where(few.n < 3).fillna(few.u_code)),
         ):
             self.assertCountEqual(self.decoded(table), self.names[:9])
         ours.to_parquet("pandas.parquet")

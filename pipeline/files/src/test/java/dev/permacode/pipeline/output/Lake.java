@@ -44,6 +44,7 @@ final class Lake {
 
     boolean hasSurveyed;
     boolean hasCommitted;
+    long committedAt;
 
     /** Whether it has begun to delete notes, as it does once it is done or has been refused. */
     boolean isLeaving;
@@ -173,6 +174,7 @@ final class Lake {
       actors.sleep(Duration.ofNanos(20));
     }
     run.hasCommitted = true;
+    run.committedAt = actors.time;
     return LoadLine.MARK;
   }
 

@@ -143,9 +143,16 @@ final class Promises {
                         && retry.isLeaving
                         && retry.began > failed.began
                         && (retry.part == failed.part || retry.line.parts() != line.parts())
-                        && (!hadCommitted || hasAllNames(retry, failed))
+                        && (!hadCommitted
+                            || hasAllNames(retry, failed)
+                            || endedItSooner(retry, failed, top))
                         && retry.line.id().equals(line.id())
                         && retry.line.revision() == line.revision());
+  }
+
+  /** A run that is made good and then commits leaves its next note only in its DIR. */
+  private static boolean endedItSooner(Run retry, Run failed, String top) {
+    return retry.began < failed.committedAt && !isUnder(failed.line.out(), top);
   }
 
   private boolean hasAllNames(Run retry, Run failed) {

@@ -166,6 +166,18 @@ class VouchChecks extends MarkChecks {
   }
 
   @Test
+  void textThatCodesOnlyChooseIsLoaded() {
+    Dataset<Row> rows = copied(ours).crossJoin(spark.range(1).selectExpr("'n' || id AS name"));
+    for (String text : List.of("max_by(name, id_code)", "element_at(array(name), int(id_code))")) {
+      users().load(rows.selectExpr(text + " AS id"), "id");
+    }
+    assertThat(plain.latest().size()).isEqualTo(2);
+    assertThatThrownBy(
+            () -> users().load(rows.selectExpr("max_by(string(id_code), name) AS id"), "id"))
+        .hasMessageContaining("codes already");
+  }
+
+  @Test
   void codesAreNotLoadedAsValues() throws Exception {
     Dataset<Row> inFooters =
         spark.read().parquet(fileOf(Map.of(MarkKeys.inTable("id_code"), markOf(theirs)), 1));

@@ -64,6 +64,10 @@ final class Tracer {
   private static final Set<String> EXPRESSIONS =
       Set.of("Alias", "AggregateExpression", "First", "Last", "Min", "Max");
 
+  /** Expressions whose other arguments only choose among the first one's cells. */
+  private static final Set<String> CHOICES =
+      Set.of("MaxBy", "MinBy", "ElementAt", "GetArrayItem", "GetMapValue");
+
   private record Columns(List<Attribute> inOrder, Map<ExprId, Integer> positions) {}
 
   private final IdentityHashMap<LogicalPlan, Columns> outputs = new IdentityHashMap<>();
@@ -188,7 +192,11 @@ final class Tracer {
           || (cells instanceof Cast && (cells.dataType() instanceof LongType || passesBreaks))) {
         expression(plan, arguments.get(0), listings);
       } else if (passesBreaks) {
+        boolean choosesText =
+            CHOICES.contains(cells.getClass().getSimpleName())
+                && cells.dataType() instanceof StringType;
         arguments.stream()
+            .limit(choosesText ? 1 : arguments.size())
             .filter(argument -> !(argument instanceof WindowSpecDefinition)) // It has no type.
             .filter(argument -> mayHandOnCodes(cells) && mayHoldCodes(argument.dataType()))
             .forEach(argument -> expression(plan, argument, listings));

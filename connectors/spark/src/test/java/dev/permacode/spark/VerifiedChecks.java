@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
 
@@ -171,6 +172,15 @@ class VerifiedChecks extends MarkChecks {
         spark.conf().unset("spark.sql.sources.useV1SourceList");
       }
     }
+  }
+
+  @Test
+  void codesAreDecodedBesideRowsOfAFileOfAnyName() throws Exception {
+    Path text = Files.writeString(folder.resolve("a list.txt"), "line\n");
+    Dataset<String> lines =
+        spark.createDataset(spark.sparkContext().textFile(text.toString(), 1), Encoders.STRING());
+
+    assertThat(decoded(lines.crossJoin(copied(ours).hint("broadcast")))).containsExactly("ann");
   }
 
   @Test

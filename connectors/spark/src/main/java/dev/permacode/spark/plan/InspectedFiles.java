@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -69,11 +70,13 @@ public final class InspectedFiles implements Serializable {
 
   /** Of a file that is open already, so that it can't be replaced after the check. */
   void checkSource(SourceFile file) {
-    if (file.isAny()) {
-      Path path = new Path(URI.create(file.path().toString()));
+    try {
+      Path path = new Path(new URI(file.path().toString()));
       if (has(paths, path, 0)) {
         check(path);
       }
+    } catch (URISyntaxException notEscaped) {
+      // An RDD of Hadoop's named it. A scan of Parquet escapes its paths.
     }
   }
 

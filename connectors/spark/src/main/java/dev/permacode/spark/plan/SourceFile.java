@@ -37,7 +37,7 @@ record SourceFile(UTF8String path, long start, long length) {
     }
   }
 
-  boolean isAny() {
+  private boolean isAny() {
     return start >= 0;
   }
 

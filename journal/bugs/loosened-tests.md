@@ -57,3 +57,18 @@ Another judged those through c5854090, by reading only.
 | `StandInsTest`, `SeenHistoryTest`, `Expectations`, `OtherReadersTest`, `RulingTest` | As strict. Each follows a fix. |
 | `MarkChecks` reads each batch first (205fb4fa) | As strict, but the connector is now never a batch's first action. |
 | `OutputTest`'s failures in another order (3cd70d58) | Less strict: it hid [a bug](tombstone-hides-a-failure.md), which now has a test. |
+
+Another reader (a model) judged those after 78d2137f, through 4c0997bd. No promise is weaker: `docs/promises.md` only lost an exception. The narrower forms below were proposed, and were not part of 4c0997bd.
+
+| Change | What was run | Verdict |
+|---|---|---|
+| `Floods` dates the head by readers too, and from the last part's start (583455d7) | `FloodsTest` | Stricter. `TimeRules` is as it was. |
+| `Floods` counts since the last flood (c28d30ff) | The same | As strict: it is the guard's new rule. |
+| `Promises`, `Lake` and `OverlappingRunsTest` | 1,500 seeds in each object store with the new excuses counted, then 3,000 with six narrowed, which passed | More faults and rules, but those six are too wide. Less strict than before: any `IOException` is a refusal, `forget` may fail in more ways, one part of a retry can make a run good, and rows outside the folder read are ignored. In the new checks, a deleted partition is excused for ever, and so is a retry that had only begun before a commit. Seed 1300 needs an excuse: revision 2 refills a forgotten folder that had revision 4, a [known limit](../output-folders.md#what-leaves-the-same-requests-and-files). |
+| `SpoiltCopyTest` spoils a copy before it is read back | The old form, and its three plants, which are caught | Stricter for loads and drains. Less strict for a restore: the old form fails, since a copy that rots after it is read back now stays until the next check. It passes with a `verify` added, and should be kept so. |
+| The plant "the witness forgets a dropped dictionary" has two edits | Each alone, and both | As strict. Either line keeps the record, so only both together are caught. |
+| `WitnessTest` lost `aCopyBesideItsRunningOriginalNeverStopsIt` | Read only | Stricter on codes: it required one code for two strings. `WitnessMemoryTest` now requires that the original stops. |
+| `ToldOnlyOnceWitnessed`, `witness.pml`, `BackupTest`, `ImportAndEraseTest`, `FlightOverloadTest`, `WitnessOptionTest`, `RevisionsTest` | Read only | Stricter: more cases, or an excuse removed. |
+| `StoredClusterTest` ignores every line with "Loads wait for the witness" | Read only | Less strict: that hides the report of a damaged witness file. Only the words "or is empty or damaged, so a restore" need to go. |
+| `PartsTest.noPartReplacesAnothersFile` | Read only | Stricter, in that nothing may commit. But the parts no longer start at once, and the first may exit with any status but 0. |
+| `OutputTest`, `CodeColumnsTest`, `SeenHistoryTest`, `SchemaTest`, the connectors' other tests, the other plants | Read only | As strict. Each follows a change in the product. |

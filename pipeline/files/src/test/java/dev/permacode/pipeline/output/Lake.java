@@ -45,6 +45,7 @@ final class Lake {
     boolean hasSurveyed;
     boolean hasCommitted;
     long committedAt;
+    long leftAt = Long.MAX_VALUE;
 
     /** Whether it has begun to delete notes, as it does once it is done or has been refused. */
     boolean isLeaving;
@@ -92,6 +93,7 @@ final class Lake {
   private void saw(String method, Location target) {
     if (method.equals("delete") && Note.parse(target.name()) != null && CURRENT.get() != null) {
       CURRENT.get().isLeaving = true;
+      CURRENT.get().leftAt = Math.min(CURRENT.get().leftAt, actors.time);
     } else if (method.equals("create") && target.name().startsWith("_forget_")) {
       Note note = Note.parse(target.name());
       LoadLine emptying =
@@ -156,6 +158,7 @@ final class Lake {
       assertThat(e.kind()).as(e.getMessage()).isNotEqualTo(PermacodeException.Kind.DAMAGED);
       run.error = e.getMessage();
     } catch (IOException e) {
+      assertThat(e).hasMessage("The store is busy");
       run.error = e.toString();
     }
     afterChange.run();

@@ -99,7 +99,7 @@ final class NotesTest extends OneLake {
     forgetNotes();
     stallAfter(run.actor, "publish .*json");
     run.actor.kill();
-    assertUnreadable("out", "/lake/out is incomplete");
+    assertUnreadable("out", "has not finished");
     assertThat(lake.alone(LoadLine.of("z --revision 2 --overwrite"))).contains("eu/c");
   }
 }

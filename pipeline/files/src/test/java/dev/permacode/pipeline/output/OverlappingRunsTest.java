@@ -319,17 +319,20 @@ final class OverlappingRunsTest {
         && lake.delete("out/eu")) {
       promises.hasForgotten = true;
       promises.deleted.add("out/eu");
+      promises.begunBeforeDeletion.addAll(lake.begun);
       assertThat(new Forgetting(actors).deleted(lake.at("out/eu"))).as("FORGOTTEN").isOne();
     }
   }
 
-  private static void forget(Actors.Body command) throws Exception {
+  private void forget(Actors.Body command) throws Exception {
     try {
       command.run();
     } catch (PermacodeException | IOException refused) {
       assertThat(refused)
           .hasMessageFindingMatch(
-              "has begun to|still has files|is busy|Run this again|Another run|--revision|^/lake/out/eu/_|can't be written");
+              unreliable == null
+                  ? "has begun to (publish|replace)"
+                  : "has begun to|still has files|is busy|Run this again|Another run|--revision|^/lake/out/eu/_|can't be written");
     }
   }
 

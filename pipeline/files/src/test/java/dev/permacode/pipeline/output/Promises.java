@@ -28,6 +28,8 @@ final class Promises {
   /** The partitions that a user has deleted and forgotten, whose rows readers need not have. */
   final Set<String> deleted = new HashSet<>();
 
+  final Set<LoadLine> begunBeforeDeletion = new HashSet<>();
+
   int reads;
   int refusals;
 
@@ -56,7 +58,7 @@ final class Promises {
         require(
             !outranks(line, file)
                 || (line.appends() && !isUnder(line.out(), file.by().out()))
-                || deleted.contains(file.row().folder()),
+                || wasDeletedSince(line, file.row()),
             "GONE: after exit 0, no file that the run outranks is seen",
             file);
       }
@@ -64,7 +66,7 @@ final class Promises {
       for (Row row : line.isBitmap() ? Set.<Row>of() : line.rows()) {
         require(
             rows.contains(row)
-                || deleted.contains(row.folder())
+                || wasDeletedSince(line, row)
                 || lake.begun.stream().anyMatch(other -> mayTake(other, line, row)),
             "KEPT: after exit 0, the run's files stay until a higher revision begins",
             row);
@@ -80,6 +82,10 @@ final class Promises {
             other);
       }
     }
+  }
+
+  private boolean wasDeletedSince(LoadLine line, Row row) {
+    return deleted.contains(row.folder()) && begunBeforeDeletion.contains(line);
   }
 
   private static boolean outranks(LoadLine line, Written file) {
@@ -106,8 +112,9 @@ final class Promises {
       refusals++;
       return null;
     }
+    List<Row> judged = rows.stream().filter(row -> !deleted.contains(row.folder())).toList();
     require(
-        isSerial(rows.stream().filter(row -> counts(row, top)).toList(), top, confirmed),
+        isSerial(judged, top, confirmed),
         "SERIAL: a read shows whole commands in some order, with all that had exited 0",
         top + " has " + rows);
     for (Run run : owed) {
@@ -142,7 +149,7 @@ final class Promises {
                     retry.hasCommitted
                         && retry.isLeaving
                         && retry.began > failed.began
-                        && (retry.part == failed.part || retry.line.parts() != line.parts())
+                        && retry.part == failed.part
                         && (!hadCommitted
                             || hasAllNames(retry, failed)
                             || endedItSooner(retry, failed, top))
@@ -152,7 +159,7 @@ final class Promises {
 
   /** A run that is made good and then commits leaves its next note only in its DIR. */
   private static boolean endedItSooner(Run retry, Run failed, String top) {
-    return retry.began < failed.committedAt && !isUnder(failed.line.out(), top);
+    return retry.leftAt < failed.committedAt && !isUnder(failed.line.out(), top);
   }
 
   private boolean hasAllNames(Run retry, Run failed) {

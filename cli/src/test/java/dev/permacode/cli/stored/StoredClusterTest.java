@@ -109,7 +109,7 @@ final class StoredClusterTest {
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
         // At new addresses a named witness is not the cluster's until it is resumed.
-        assertThat(Files.readString(log).replaceAll(".*Loads wait for the witness.*", ""))
+        assertThat(Files.readString(log).replace("or is empty or damaged, so a restore", ""))
             .doesNotContain("damaged", "checksum");
       }
     }

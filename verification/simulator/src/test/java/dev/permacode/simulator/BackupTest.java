@@ -417,7 +417,7 @@ class BackupTest extends ScriptedCluster {
     Function<Permacode, List<?>> erase =
         it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})).awaitGone();
 
-    assertThat(failure(Kind.OUTCOME_UNKNOWN, erase)).contains("dropped original");
+    assertThat(failure(Kind.OUTCOME_UNKNOWN, erase)).contains("the dropped dictionary");
     call(it -> it.resume(IDS, 2));
     assertThat(call(erase)).isEmpty();
   }

@@ -117,10 +117,6 @@ final class Erasures {
     if (holdings.erased().hasAny(leastBase, erasure.size())) {
       return new Reply.Verified(
           0, "A load that began before a value was added has yet to end. See 'permacode status'.");
-    } else if (hasFilesOfADroppedOriginal()) {
-      return new Reply.Verified(
-          0,
-          "It keeps the dropped original's files until a dictionary takes loads. Run 'permacode resume' first.");
     } else if (!behind.isEmpty()) {
       return new Reply.Verified(
           behind.stream().mapToLong(ShardHolding::liveBytes).sum(),
@@ -133,16 +129,5 @@ final class Erasures {
         left.isEmpty() && knowsThrough(erasure.version())
             ? ""
             : "It has files to rewrite, which takes room on its disk, or to let go of once a load or a move ends.");
-  }
-
-  private boolean hasFilesOfADroppedOriginal() {
-    List<String> prefixes =
-        machine.membership().topology().dropped().stream()
-            .filter(it -> it.origin() == holdings.spec().origin())
-            .map(it -> "%016x".formatted(it.dictionary()))
-            .toList();
-    return !prefixes.isEmpty()
-        && machine.disk().list().stream()
-            .anyMatch(name -> prefixes.stream().anyMatch(name::startsWith));
   }
 }

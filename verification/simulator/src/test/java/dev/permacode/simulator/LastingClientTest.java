@@ -78,6 +78,17 @@ class LastingClientTest {
   }
 
   @Test
+  void itOutlivesTheLeaderThatWasItsOnlyAddress() {
+    Host leader = scene.cluster.leader().orElseThrow();
+    Scene.Client lone = scene.new Client(leader.address());
+    Dictionary kept = lone.open();
+
+    leader.losePower();
+
+    assertThat(lone.<Long>call(_ -> scene.load(kept))).isEqualTo(2);
+  }
+
+  @Test
   void itReadsItsPinsWithNoLeaderAfterReplicasHaveMoved() {
     IntStream.range(0, 4).forEach(_ -> scene.cluster.addHost());
     awaitPlacementOn(8);

@@ -167,6 +167,7 @@ public final class ShardMap {
   private synchronized void learn(Topology fetched, Predicate<Topology> isOutdated) {
     if (fetched.revision() > topology.revision() || isOutdated.test(topology)) {
       topology = fetched;
+      context.catalog().keepInReserve(fetched.members());
     }
   }
 

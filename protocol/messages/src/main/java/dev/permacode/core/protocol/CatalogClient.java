@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class CatalogClient {
   private static final Duration ASK_OTHERS_AFTER = Duration.ofMillis(200);
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(100);
   private static final int MAX_ADDRESSES = 16;
+  private static final int RESERVE = 3;
 
   /** Pauses add at most a fifth to the time that a caller must wait anyway. */
   private static final int AGE_PER_PAUSE = 5;
@@ -96,6 +98,17 @@ public final class CatalogClient {
     if (!addresses.containsAll(voters)) {
       prefer(voters);
     }
+  }
+
+  /** Nodes to ask last. Any of them can name the voters, which a leader's answers never do. */
+  public synchronized void keepInReserve(List<Member> nodes) {
+    addresses =
+        Stream.concat(
+                addresses.stream(),
+                nodes.stream().filter(it -> !it.draining()).map(Member::address).limit(RESERVE))
+            .distinct()
+            .limit(Math.max(addresses.size(), MAX_ADDRESSES))
+            .toList();
   }
 
   private synchronized void prefer(List<Address> first) {

@@ -38,6 +38,18 @@ public class LocalDisk implements Disk {
     this.folder = folder;
   }
 
+  /** Makes the folder, if it is not there. */
+  public static Disk forState(Path folder) {
+    try {
+      return new LocalDisk(Files.createDirectories(folder));
+    } catch (IOException e) {
+      throw new PermacodeException(
+          PermacodeException.Kind.INVALID,
+          "The state folder " + folder + " can't be made: " + e,
+          e);
+    }
+  }
+
   @Override
   public List<String> list() {
     return io(

@@ -5,4 +5,4 @@
 - **Cause:** No cell becomes a value there, so no check ran. But the same checks judge where rows start and end.
 - **Fix:** If none of a file's own columns is read, its rows get those checks, and its first row must have a usual column's name.
 - **Test:** `PartitionColumnTest`.
-- **Cost:** Such a load of a file with only unusual names in its header needs `--as-is`.
+- **Cost:** Such a load of a file with only unusual names in its header needs `--header`.

@@ -105,4 +105,15 @@ final class FramingTest extends Workbench {
         .failed(1, "a window of 128 MiB", "--memory 640m");
     run("load", "long.csv.zst", "--column", "id", "--memory", "640m").succeeded();
   }
+
+  @Test
+  void rowsAreStillCheckedOnceAHeaderIsVouchedFor() throws Exception {
+    List<String> load = List.of("in", "--column", "campaign", "--json");
+    write("in/campaign=a/x.csv", "ts,query\n1,\"smart tv\n2,radio\n3,27\"\n");
+    run("load", load).failed(1, "If it is, use --header");
+    run("load", load, "--header").failed(1, "--quote");
+    run("load", load, "--header", "--no-header").failed(2, "--header");
+    assertThat(run("load", load, "--header", "--quote", "none").json().get("rows").asLong())
+        .isEqualTo(3);
+  }
 }

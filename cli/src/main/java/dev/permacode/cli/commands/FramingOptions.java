@@ -17,6 +17,9 @@ final class FramingOptions {
       description = "Read files in the usual way, where they can be read in two.")
   boolean asIs;
 
+  @Option(names = "--header", description = "The first row has names, though none of them is C.")
+  boolean header;
+
   @Option(names = "--no-header", description = "The first row is data. C is a position from 1.")
   boolean noHeader;
 
@@ -66,8 +69,10 @@ final class FramingOptions {
     UsageException.check(
         quote != Quote.NONE || escape != Escape.SPARK, "--escape spark needs quotes.");
     UsageException.check(skipRows >= 0, "--skip-rows can't be negative.");
+    UsageException.check(!(header && noHeader), "Give --header or --no-header, not both.");
     return new Framing(
         !noHeader,
+        header,
         skipRows,
         delimiter == null ? null : delimiter(delimiter),
         quote,

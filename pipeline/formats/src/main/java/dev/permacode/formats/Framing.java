@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * file that may have been written in another is refused.
  *
  * @param header whether a table's first row has its columns' names
+ * @param headerIsCertain whether the user has said so
  * @param skippedLines how many lines of a text file come before its header or its rows
  * @param unquotesJson whether a Parquet column of the JSON type is read as a JSON field is
  * @param allowsAbsent whether a JSON file that never has the field holds nulls
  */
 public record Framing(
     boolean header,
+    boolean headerIsCertain,
     int skippedLines,
     @Nullable String delimiter,
     @Nullable Quote quote,
@@ -21,7 +23,8 @@ public record Framing(
     @Nullable Charset encoding,
     boolean unquotesJson,
     boolean allowsAbsent) {
-  public static final Framing USUAL = new Framing(true, 0, null, null, null, null, false, false);
+  public static final Framing USUAL =
+      new Framing(true, false, 0, null, null, null, null, false, false);
 
   /** What may enclose a cell. */
   public enum Quote {

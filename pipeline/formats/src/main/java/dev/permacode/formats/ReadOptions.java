@@ -36,6 +36,7 @@ public record ReadOptions(
     return new ReadOptions(
         new Framing(
             f.header(),
+            f.headerIsCertain(),
             0,
             f.delimiter(),
             f.quote(),

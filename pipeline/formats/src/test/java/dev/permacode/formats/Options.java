@@ -15,6 +15,7 @@ public final class Options {
     Framing framing =
         new Framing(
             !words.contains("--no-header"),
+            words.contains("--header"),
             after(words, "--skip-rows").map(Integer::valueOf).orElse(0),
             after(words, "--delimiter")
                 .map(c -> c.equals("TAB") ? "\t" : c.toLowerCase(Locale.ROOT))

@@ -30,6 +30,7 @@ abstract class TableDialect implements Dialect {
   @Override
   public final IntFunction<RowCheck> checksOfRows(int sections) {
     if (table.hasHeader()
+        && !table.file().framing().headerIsCertain()
         && table.names().stream().noneMatch(Table::isUsualName)
         && !table.file().options().exact()) {
       throw table
@@ -37,7 +38,7 @@ abstract class TableDialect implements Dialect {
           .source()
           .invalid(
               "none of its own columns is named, so its first row may or may not be a header. If it is"
-                  + " not, use --no-header. If it is, use --as-is.");
+                  + " not, use --no-header. If it is, use --header.");
     }
     return checks(sections, false);
   }

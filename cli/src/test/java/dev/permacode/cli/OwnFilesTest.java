@@ -23,6 +23,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 final class OwnFilesTest extends Workbench {
   private static final List<Object> OWN =
       List.of("--on-workers", "--own-files", "--expect-workers", 2, "--json");
+  private static final List<Object> ALONE =
+      List.of("--on-workers", "--own-files", "--expect-workers", 1);
   private static TestCluster cluster;
   private TestWorkers workers;
 
@@ -66,7 +68,7 @@ final class OwnFilesTest extends Workbench {
   void theCommandsUmaskAndOptionsReachTheWorkers() throws Exception {
     write("lake/in/a.txt", "ann\nbob\n");
     workers.start(1, "--root", "lake");
-    cli.launchedBy("bash", "-c", "umask 077; exec \"$0\" \"$@\"", Cli.LAUNCHER.toString())
+    under("077")
         .run("load", dictionary, "lake/in", "--on-workers", "--out", "lake/out")
         .succeeded();
     assertThat(
@@ -100,5 +102,66 @@ final class OwnFilesTest extends Workbench {
 
     Files.move(folder.resolve("b/in/region=us"), folder.resolve("b/in/region=eu"));
     run("load", hour, "--revision", 3).failed(1, "has no file for that folder");
+  }
+
+  @Test
+  void theFoldersFollowTheUmask() throws Exception {
+    write("lake/in/a.txt", "ann\n");
+    workers.start(1, "--root", "lake");
+    for (String mode : List.of("rwxrwxrwx", "rwxr-xr-x")) {
+      makeFolder("lake/" + mode, mode);
+      String out = "lake/" + mode + "/day/hour=7";
+      under("077").run("load", dictionary, "lake/in", ALONE, "--out", out).succeeded();
+      for (String made : List.of("/..", "", "/_permacode/open")) {
+        assertThat(Files.getPosixFilePermissions(folder.resolve(out + made)))
+            .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+      }
+    }
+  }
+
+  @Test
+  void theCommandMakesNoFolderThatWouldShutOutAWorker() throws Exception {
+    write("in/a.txt", "ann\n");
+    makeFolder("coded", "rwxrwxr-x");
+    List<Object> load = List.of("load", dictionary, "in", ALONE, "--out", "coded/hour=7");
+    under("022").run(load).failed(1, "the cluster lists 0");
+    assertThat(folder.resolve("coded")).isEmptyDirectory();
+    under("002").run(load).failed(1, "the cluster lists 0");
+    assertThat(recordsIn("coded", "open")).isNotEmpty();
+  }
+
+  @Test
+  void anyPartOfARetryEndsTheCommandsNote() throws Exception {
+    write("a.txt", "ann\n");
+    write("b.txt", "bob\n");
+    makeFolder("second", "rwxr-xr-x");
+    run("load", "a.txt", ALONE, "--id", "h", "--out", "second").failed(1, "the cluster lists 0");
+    try (var first =
+        cli.start("load", dictionary, "a.txt", "--id", "h", "--part", "0/2", "--out", "first")) {
+      run("load", "b.txt", "--id", "h", "--part", "1/2", "--out", "second").succeeded();
+      first.await().succeeded();
+    }
+    assertThat(recordsIn("second", "open")).isEmpty();
+  }
+
+  @Test
+  void theCommandsNoteStaysIfAWorkerCanLeaveNone() throws Exception {
+    write("other/lake/in/a.txt", "ann\n");
+    write("other/lake/out", "in the worker's way");
+    makeFolder("lake", "rwxr-xr-x");
+    workers.startFrom(cluster.cli(folder.resolve("other")), 1, "--root", "lake");
+    run("load", "other/lake/in", ALONE, "--out", "/proc/self/cwd/lake/out")
+        .failed(1, "can't be written");
+    cli.run("bitmap", "lake", "--out", "bits").failed(1, "out is incomplete");
+  }
+
+  private void makeFolder(String name, String mode) throws Exception {
+    Files.setPosixFilePermissions(
+        Files.createDirectories(folder.resolve(name)), PosixFilePermissions.fromString(mode));
+  }
+
+  private Cli under(String umask) {
+    return cli.launchedBy(
+        "bash", "-c", "umask " + umask + "; exec \"$0\" \"$@\"", Cli.LAUNCHER.toString());
   }
 }

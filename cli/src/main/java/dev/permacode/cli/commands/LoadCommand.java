@@ -128,10 +128,7 @@ final class LoadCommand extends CodingCommand {
     if (ownFiles && out != null) {
       note =
           CommandsNote.leave(
-              out,
-              each -> output.requestOf(givenId, each),
-              expectedWorkers,
-              output.locationsOf(paths));
+              out, each -> output.requestOf(givenId, each), output.locationsOf(paths));
     }
     return dryRun || ownFiles
         ? note

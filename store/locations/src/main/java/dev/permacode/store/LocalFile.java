@@ -193,6 +193,11 @@ public record LocalFile(Path path, Path spelling) implements Location {
     return TEMPORARY + UUID.randomUUID();
   }
 
+  /** Whether all who may write to this folder could write to one that this user makes in it. */
+  public boolean passesOnItsWriters(int umask) throws IOException {
+    return LocalPermissions.passesOnItsWriters(path, umask);
+  }
+
   @Override
   public void makeLikeParent(Audience audience) throws IOException {
     if (!Files.isDirectory(path)) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,9 @@ final class LocalPermissions {
 
   /** With it, one user could not finish what another has begun. */
   private static final int STICKY = 01000;
+
+  private static final int SET_GROUP = 02000;
+  private static final Path OWN_PROCESS = Path.of("/proc/self");
 
   /** A folder takes one new file at a time, and in the kernel the others would spin. */
   private static final Object[] TURNS = Stream.generate(Object::new).limit(256).toArray();
@@ -88,6 +92,21 @@ final class LocalPermissions {
     }
   }
 
+  static boolean passesOnItsWriters(Path folder, int umask) throws IOException {
+    int mode = (int) Files.getAttribute(folder, MODE);
+    if ((mode & 002) != 0) {
+      return (umask & 077) == 0;
+    }
+    if (!Files.getOwner(folder).equals(Files.getOwner(OWN_PROCESS))) {
+      return false;
+    }
+    int group = (int) Files.getAttribute(folder, GROUP);
+    boolean keepsGroup =
+        group == (int) Files.getAttribute(OWN_PROCESS, GROUP)
+            || ((mode & SET_GROUP) != 0 && ownStatus("Groups").contains(String.valueOf(group)));
+    return (mode & 020) == 0 || ((umask & 070) == 0 && keepsGroup && !AccessLists.isOn(folder));
+  }
+
   /** Gives the file the audience's group, if that matters and this user may. */
   private static int modeIn(Audience audience, Path file) {
     int safe = audience.inAnyGroup().mode();
@@ -103,7 +122,11 @@ final class LocalPermissions {
   }
 
   static int umask() throws IOException {
-    String status = Files.readString(Path.of("/proc/self/status"), ISO_8859_1);
-    return Integer.parseInt(status.replaceAll("(?s).*\nUmask:\\s*(\\d+).*", "$1"), 8);
+    return Integer.parseInt(ownStatus("Umask").get(0), 8);
+  }
+
+  private static List<String> ownStatus(String field) throws IOException {
+    String status = Files.readString(OWN_PROCESS.resolve("status"), ISO_8859_1);
+    return List.of(status.replaceAll("(?s).*\n" + field + ":\\h*([\\d ]*).*", "$1").split(" "));
   }
 }

@@ -13,9 +13,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -28,13 +25,15 @@ import org.jspecify.annotations.Nullable;
 public record CommandsNote(@Nullable FolderOutlet outlet) implements Closeable {
   public static final CommandsNote NONE = new CommandsNote(null);
 
+  /** Any part ends the note of a run that had another number of parts, and no run has so many. */
+  private static final Part OF_NO_RUN = new Part(0, Integer.MAX_VALUE);
+
   public static CommandsNote leave(
-      Location out, Function<Part, Request> requests, int workers, List<Location> paths) {
-    // Any part ends the note of a run that had another number of parts.
-    Request request = requests.apply(new Part(0, workers + 1));
+      Location out, Function<Part, Request> requests, List<Location> paths) {
+    Request request = requests.apply(OF_NO_RUN);
     try {
       Location folder = out.real();
-      return folder instanceof LocalFile local && !makeForWorkers(local)
+      return folder instanceof LocalFile local && !staysOpenToWorkers(local)
           ? NONE
           : new CommandsNote(FolderOutlet.begin(folder, request, paths, new SystemScheduler()));
     } catch (IOException | PermacodeException theWorkersWillSay) {
@@ -42,26 +41,18 @@ public record CommandsNote(@Nullable FolderOutlet outlet) implements Closeable {
     }
   }
 
-  /** Only where whoever may write to the folder above can then write to this one. */
-  private static boolean makeForWorkers(LocalFile out) throws IOException {
+  /** Their user may be anyone who can write to the folder, or to the nearest one above it. */
+  private static boolean staysOpenToWorkers(LocalFile out) throws IOException {
     if (new OutputFolder(out).hasRecords()) {
       return true;
     }
-    Deque<Path> missing = new ArrayDeque<>();
-    Path above = out.path();
-    for (; !Files.exists(above); above = Objects.requireNonNull(above.getParent())) {
-      missing.push(above);
+    Path nearest = out.path();
+    while (!Files.exists(nearest)) {
+      nearest = Objects.requireNonNull(nearest.getParent());
     }
-    boolean keepsItsWriters =
-        Files.getOwner(above).equals(Files.getOwner(Path.of("/proc/self")))
-            || Files.getPosixFilePermissions(above).contains(PosixFilePermission.OTHERS_WRITE);
-    if (above.getParent() == null || !keepsItsWriters) {
-      return false;
-    }
-    for (Path folder : missing) {
-      new LocalFile(folder).makeLikeParent(Audience.EVERYONE);
-    }
-    return true;
+    // The records take their folder's mode, whatever the umask.
+    int umask = nearest.equals(out.path()) ? 0 : Audience.ownUmask();
+    return nearest.getParent() != null && new LocalFile(nearest).passesOnItsWriters(umask);
   }
 
   void withdraw() throws IOException {

@@ -137,10 +137,15 @@ final class OwnPart implements LoadTask.Committer {
   private static @Nullable FolderOutlet beginOutput(
       WorkerRequest.ReadOwn request, List<Location> paths, Guard roots) {
     WorkerRequest.OwnOutput output = request.output();
-    return output == null
-        ? null
-        : FolderOutlet.begin(
-            roots.locate(output.folder()), output.request(), paths, new SystemScheduler());
+    try {
+      return output == null
+          ? null
+          : FolderOutlet.begin(
+              roots.locate(output.folder()), output.request(), paths, new SystemScheduler());
+    } catch (PermacodeException e) {
+      // It has left no note, so the command must keep its own, as for a worker that is down.
+      throw new PermacodeException(Kind.UNAVAILABLE, e.getMessage(), e);
+    }
   }
 
   /**

@@ -54,3 +54,42 @@ Each cell is seconds; core-seconds.
 The medians, 3.70 s before and 3.63 after, differ by less than the noise. Preparing the output fell from 0.45-0.55 s to 0.29-0.40.
 Twice the commit of a first hour was slow, at 2.65 and 0.40 s, where all others took under 0.05. That was not traced. The witness's two syncs are a suspect, since
 here they share a disk with the writing back of the first load.
+
+## The fixes after 0.5.0
+
+78d2137f, before them, and 6f121b29 ran in turns, on a virtual EPYC of family 25 with 32 cores and 128 GiB that ran nothing else. Every answer was checked. Each run was:
+
+    bin/bench hourly --dictionary 100000000 --hours 5
+    bin/bench small-loads --dictionary 10000000 --backfill 20000000 --loads 300 --load-arg=--max-new=20000000
+
+Each cell is seconds; core-seconds.
+
+| Run | First load | Hour 1 | Hour 2 | Hour 3 | Hour 4 | Hour 5 | Median hour |
+|---|---|---|---|---|---|---|---|
+| 78d2137f | 8.99; 249 | 5.16; 52.9 | 1.85; 45.6 | 1.71; 41.2 | 1.76; 42.5 | 1.55; 42.7 | 1.76; 42.7 |
+| 6f121b29 | 5.20; 136 | 2.83; 41.6 | 1.37; 32.4 | 1.34; 32.4 | 1.35; 33.7 | 2.91; 35.0 | 1.37; 33.7 |
+| 78d2137f | 5.10; 130 | 1.73; 43.5 | 1.48; 33.7 | 1.29; 30.5 | 1.34; 34.8 | 1.21; 32.8 | 1.34; 33.7 |
+| 6f121b29 | 5.13; 123 | 1.62; 40.0 | 1.18; 27.3 | 1.28; 30.4 | 2.95; 30.0 | 1.17; 29.5 | 1.28; 30.0 |
+| 78d2137f | 4.89; 123 | 1.80; 42.5 | 1.36; 32.8 | 1.27; 30.4 | 3.91; 32.8 | 1.37; 33.6 | 1.37; 32.8 |
+| 6f121b29 | 4.94; 124 | 4.79; 41.5 | 4.27; 30.4 | 1.26; 30.5 | 1.25; 32.2 | 1.31; 32.7 | 1.31; 32.2 |
+
+The median hour shows no cost: 1.37 s and 33.7 core-seconds before, and 1.31 and 32.2 after, which is within the noise. The host kept the cores waiting for 41 s in the first run, and 4 to 18 in the others.
+
+More hours were slow, though. Two of 15 took over 2.5 s before, and five after, so the runs' mean hours were 2.40, 1.41 and 1.94 s before, and 1.96, 1.64 and 2.58 after.
+In six of those seven the commit took 0.85 to 1.56 s, where all other hours' took under 0.12. That was not traced, and these runs are too few to tell whether the fixes make it more common.
+
+With a witness, which these clusters have, each commit now waits for one more entry in the catalog's log. Loads of 1,000 rows don't show it. Their times are in milliseconds.
+
+| Run | Alone: p50 | p99 | Worst | Beside the backfill: loads | p50 | Worst | The backfill: seconds; core-seconds |
+|---|---|---|---|---|---|---|---|
+| 78d2137f | 40.7 | 76.5 | 77.5 | 10 | 78.7 | 347 | 0.99; 29.5 |
+| 6f121b29 | 40.4 | 72.7 | 82.9 | 12 | 63.1 | 274 | 1.02; 30.7 |
+| 78d2137f | 36.0 | 69.5 | 76.8 | 12 | 57.2 | 289 | 0.96; 26.3 |
+| 6f121b29 | 36.0 | 70.3 | 96.6 | 12 | 54.1 | 251 | 0.98; 27.5 |
+| 78d2137f | 38.1 | 74.2 | 81.3 | 11 | 73.8 | 232 | 0.95; 26.7 |
+| 6f121b29 | 38.7 | 74.4 | 92.7 | 11 | 67.9 | 282 | 1.10; 29.2 |
+
+Alone, the median p50 is 38.1 ms before and 38.7 after, and the p99 74.2 and 72.7. The worst load was 5 to 20 ms slower in each pair. The backfill was too short for a p99 beside it.
+The nodes shared one machine, so the extra entry crossed no network.
+
+Rebuilds, drains, merges, backups and restores now read their copies back. They were not timed.

@@ -184,6 +184,6 @@ So are these values, except in a dictionary of UUIDs or integers. There the wron
 | Is between quotes, unless the header is too, or the delimiter is a comma or a semicolon and no other value has a bare quote. Beside a bare `\N` and unquoted values, it must also need its quotes. | `--quote` |
 | Has a backslash that could start an escape. In a table with commas, semicolons or quotes, `\t` and the other letters can't, unless the file has a bare `\N`. | `--escape` |
 | Is last in a row that ends in CRLF, where other rows end in LF and nothing is quoted; not in a list with no escapes | writing the CR as `\r` |
-| Is not UTF-8; is UTF-8 in spite of `--encoding` (also in JSON; if its characters take several bytes, so must all values be); or has a control character other than a tab or a line break | `--encoding` |
+| Is not UTF-8; is UTF-8 in spite of `--encoding` (also in JSON; if its characters take several bytes, so must all cells be); or has a control character other than a tab or a line break | `--encoding` |
 | Repeats a lone column's header | giving the files one by one |
 | Is a count such as `(7 rows)` | removing it |

@@ -10,4 +10,4 @@
 
 **Test:** `BitmapTablesTest.aLoneIntegerInAnotherSpellingIsRefusedInEveryColumn`.
 
-**Cost:** A table by a column of padded numbers, such as `07`, needs `--as`, as bitmap files do.
+**Cost:** Such a table needs `--as`, as bitmap files do.

@@ -170,6 +170,9 @@ final class BitmapTablesTest extends Workbench {
     cli.run(bitmap).failed(1, "'7.0' is not in the usual spelling", "--as campaign=integer");
     cli.run(bitmap, "--as", "campaign=integer").succeeded();
     assertThat(count("t", "--by=campaign")).isEqualTo("7\t1\n@null\t1\n");
+
+    table(write("b.csv", "hour,code\n09,1\n10,2\n"), "padded", "hour");
+    assertThat(count("padded", "--by=hour")).isEqualTo("09\t1\n10\t1\n");
   }
 
   @Test

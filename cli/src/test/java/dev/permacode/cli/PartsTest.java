@@ -143,7 +143,7 @@ final class PartsTest extends Workbench {
     try (Running zero = part("0/2", "zero")) {
       awaitBegun("hour");
       part("1/2", "one").await().failed(1, "a.txt belongs to", "another name");
-      assertThat(zero.await().status()).isNotZero();
+      assertThat(zero.await().status()).isIn(1, 3);
     }
     assertThat(committedLoads()).isEmpty();
     run("decode", "out", "--out", "values").failed(1, "incomplete");

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,19 +195,40 @@ class SpoiltCopyTest extends ScriptedCluster {
   @ParameterizedTest
   @EnumSource(names = {"BIT_FLIPS", "BIT_FLIPS_ON_THE_DEVICE"})
   void aRestoresOnlyGoodCopyReplacesTheOthers(Damage.Shape shape) {
+    assertRestoredOver(
+        () ->
+            List.of(
+                new BadDisk(scene.host(0), shape, SPOILT), new BadDisk(scene.host(1), shape, 1)),
+        () -> {});
+  }
+
+  @Test
+  void andOneThatRotsAfterItWasReadBackOnceVerifyHasFoundIt() {
+    assertRestoredOver(
+        () ->
+            List.of(
+                new BadDisk(scene.host(0), Damage.Shape.BIT_FLIPS, SPOILT),
+                new BadDisk(scene.host(1), Damage.Shape.BIT_FLIPS_ON_THE_DEVICE, "rename", 1)),
+        () -> {
+          assertThat(call(it -> it.dictionary(IDS).verify(1)).problems()).isNotEmpty();
+          scene.world.runFor(UNTIL_SETTLED);
+        });
+  }
+
+  private void assertRestoredOver(Supplier<List<BadDisk>> badDisks, Runnable afterwards) {
     long[] codes = loadRows();
     MemoryLocation backup = new MemoryLocation();
     call(it -> BackupRun.backUp(it, IDS, backup, Watcher.NONE));
     call(it -> it.drop(IDS));
     scene.world.runFor(A_WHILE);
-    List<BadDisk> disks =
-        List.of(new BadDisk(scene.host(0), shape, SPOILT), new BadDisk(scene.host(1), shape, 1));
+    List<BadDisk> disks = badDisks.get();
 
     call(
         it ->
             RestoreRun.restore(
                 it, Backup.open(backup, OptionalLong.empty()), IDS, 3, Watcher.NONE));
     scene.world.runFor(UNTIL_SETTLED);
+    afterwards.run();
 
     for (BadDisk disk : disks) {
       assertThat(disk.left).isZero();

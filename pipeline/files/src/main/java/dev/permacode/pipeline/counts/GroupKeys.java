@@ -98,8 +98,10 @@ public final class GroupKeys {
   }
 
   /** For groups that are to be stored, and so will meet other days'. */
-  public void checkIntegers() {
-    Stream.of(columns).forEach(Groups::checkIntegers);
+  public void checkIntegers(boolean allowsPadding) {
+    Stream.of(columns)
+        .filter(column -> !(allowsPadding && column.hasDigitsOfOneWidth()))
+        .forEach(Groups::checkIntegers);
   }
 
   /** By the groups' numbers. */

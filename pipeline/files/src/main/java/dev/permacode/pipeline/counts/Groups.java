@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers one column's groups from 0 as they are met. Finding one that is known takes no lock. */
@@ -105,6 +106,20 @@ final class Groups implements Numbering {
 
   synchronized void checkIntegers() {
     synonyms.checkIntegers(names, option);
+  }
+
+  /** As hours and postal codes are written. */
+  synchronized boolean hasDigitsOfOneWidth() {
+    List<String> texts =
+        names.stream()
+            .<byte[]>flatMap(Stream::ofNullable)
+            .map(name -> new String(name, StandardCharsets.ISO_8859_1))
+            .toList();
+    return texts.stream()
+        .allMatch(
+            text ->
+                text.length() == texts.getFirst().length()
+                    && text.chars().allMatch(Character::isDigit));
   }
 
   /** By number. */

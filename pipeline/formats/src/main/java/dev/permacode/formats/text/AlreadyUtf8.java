@@ -3,37 +3,37 @@ package dev.permacode.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.formats.Utf8;
-import java.nio.charset.Charset;
 
 /** Knows a file in UTF-8 that is read in another encoding, by its values beyond ASCII. */
 final class AlreadyUtf8 {
   private final TextFile file;
   private final boolean isPossible;
+  private final boolean hasLongCharacters;
   private long firstOffset = Long.MAX_VALUE;
   private boolean isDisproved;
 
   AlreadyUtf8(TextFile file) {
     this.file = file;
     isPossible = !file.encoding().equals(UTF_8) && !Encodings.isWide(file.encoding());
+    hasLongCharacters = isPossible && file.encoding().newEncoder().maxBytesPerChar() > 1;
   }
 
   void add(Rows row) {
-    if (!isPossible || isDisproved || row.valueLength <= 0) {
+    if (!isPossible || isDisproved) {
       return;
     }
-    String text = row.valueText();
-    if (text.length() == row.valueLength) {
-      return;
+    // Characters of several bytes are often UTF-8 by chance, so there it takes every cell.
+    isDisproved = hasLongCharacters && !isUtf8(row.text().getBytes(file.encoding()));
+    if (row.valueLength > 0 && row.rowOffset() < firstOffset) {
+      byte[] written = row.valueText().getBytes(file.encoding());
+      if (isUtf8(written) && new String(written, UTF_8).length() < written.length) {
+        firstOffset = row.rowOffset();
+      }
     }
-    Charset encoding = file.encoding();
-    byte[] written = text.getBytes(encoding);
-    if (Utf8.isValid(written, 0, written.length)
-        && new String(written, UTF_8).length() < written.length) {
-      firstOffset = Math.min(firstOffset, row.rowOffset());
-    } else {
-      // Characters of several bytes are often UTF-8 by chance, so there it takes every value.
-      isDisproved = written.length > text.length();
-    }
+  }
+
+  private static boolean isUtf8(byte[] bytes) {
+    return Utf8.isValid(bytes, 0, bytes.length);
   }
 
   void add(AlreadyUtf8 other) {
@@ -47,7 +47,9 @@ final class AlreadyUtf8 {
           firstOffset,
           0,
           BadRow.unlessExact(
-              "the value is UTF-8, and not " + file.encoding() + ". Leave out --encoding."));
+              "the value can be read as UTF-8 as well as "
+                  + file.encoding()
+                  + ". Only if the file was saved as UTF-8, leave out --encoding."));
     }
   }
 }

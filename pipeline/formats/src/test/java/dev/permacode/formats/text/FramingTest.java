@@ -245,7 +245,7 @@ class FramingTest extends TextTestBase {
         arguments(".jsonl", "{\"userId\":1}\n{\"userid\":2}", "userId", "", "line 2: the row has"),
         arguments(".jsonl", "{\"userId\":1}\n{\"user_id\":2}", "userId", "", "has \"user_id\""),
         arguments(".csv", "id\na\n\201\n", "id", "--encoding windows-1252", "line 3: it is not"),
-        arguments(".csv", utf8("id\né\n"), "id", "--encoding latin1", "is UTF-8, and not"),
+        arguments(".csv", utf8("id\né\n"), "id", "--encoding latin1", "as UTF-8 as well as"),
         arguments(".csv", BOM + "id\n", "id", "--encoding latin1", "the mark of UTF-8"),
         arguments(".txt", "ann\nbob\n", null, "--encoding utf-16", "doesn't seem to be in"),
         arguments(".txt", in("UTF-16", "ab\n") + "\0", null, "--encoding utf-16", "cut short"),

@@ -64,10 +64,12 @@ class MisreadingTest extends TextTestBase {
   void aFileInUtf8DoesNotPassForAnEncodingOfSeveralBytes() throws IOException {
     options = "--encoding gb18030";
     assertThatThrownBy(() -> values(open(".csv", utf8("id\nann\n王伟\n李芳\n"), "id")))
-        .hasMessageContaining("UTF-8, and not GB18030");
+        .hasMessageContaining("as UTF-8 as well as GB18030");
     // The first value's bytes happen to be UTF-8 too.
     String table = new String("id\n毛\n李芳\n".getBytes(Charset.forName("gb18030")), ISO_8859_1);
     assertThat(values(open(".csv", table, "id"))).containsExactly(utf8("毛"), utf8("李芳"));
+    table = new String("id,city\n谢伟,北京\n".getBytes(Charset.forName("gb18030")), ISO_8859_1);
+    assertThat(values(open(".csv", table, "id"))).containsExactly(utf8("谢伟"));
   }
 
   @ParameterizedTest

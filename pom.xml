@@ -40,6 +40,7 @@
     <module>verification/simulator</module>
     <module>verification/faults</module>
     <module>verification/release</module>
+    <module>verification/known-issues</module>
     <!-- Only for the tests of other modules. -->
     <module>verification/testkit</module>
   </modules>

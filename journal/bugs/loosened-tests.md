@@ -72,3 +72,5 @@ Another reader (a model) judged those after 78d2137f, through 4c0997bd. No promi
 | `StoredClusterTest` ignores every line with "Loads wait for the witness" | Read only | Less strict: that hides the report of a damaged witness file. Only the words "or is empty or damaged, so a restore" need to go. |
 | `PartsTest.noPartReplacesAnothersFile` | Read only | Stricter, in that nothing may commit. But the parts no longer start at once, and the first may exit with any status but 0. |
 | `OutputTest`, `CodeColumnsTest`, `SeenHistoryTest`, `SchemaTest`, the connectors' other tests, the other plants | Read only | As strict. Each follows a change in the product. |
+
+Since then the six excuses are narrowed (47f7e9d0), `SpoiltCopyTest` has its restore with a `verify`, `StoredClusterTest` ignores only those words, and `PartsTest` requires the status 1 or 3. Its parts still start in turn.

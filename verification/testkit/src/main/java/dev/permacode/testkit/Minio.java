@@ -47,7 +47,7 @@ public final class Minio {
   }
 
   /** Where .ci/run installs it, unless PERMACODE_MINIO names another. */
-  private static String program() {
+  public static String program() {
     return Objects.requireNonNullElse(
         System.getenv("PERMACODE_MINIO"),
         System.getProperty("user.home") + "/.cache/permacode/minio/bin/minio");

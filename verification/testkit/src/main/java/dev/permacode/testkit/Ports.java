@@ -10,24 +10,28 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A block of ports, claimed from all other tests by listening on its last. */
 public final class Ports implements AutoCloseable {
-  private static final int BLOCK = 20;
-  private static final int FIRST = 2_000;
+  private record Range(int first, int end, int block) {}
 
-  /** From here up {@code cluster start} picks ports, and could take a stopped node's. */
-  private static final int END = 10_000;
+  /** From its end up {@code cluster start} picks ports, and could take a stopped node's. */
+  private static final Range SMALL_BLOCKS = new Range(2_000, 10_000, 20);
+
+  /** Above the ports that Linux picks, and below those of the stored clusters. */
+  private static final Range LARGE_BLOCKS = new Range(61_000, 64_000, 50);
 
   private static final int TRIES = 1_000;
   private static final List<Ports> RESERVED = new ArrayList<>();
 
   private final int first;
+  private final int last;
   private final ServerSocket claim;
   private int used;
 
-  private Ports(int first) throws IOException {
+  private Ports(int first, int block) throws IOException {
     this.first = first;
-    claim = listen(first + BLOCK - 1);
+    last = first + block - 1;
+    claim = listen(last);
     try {
-      for (int port = first; port < first + BLOCK - 1; port++) {
+      for (int port = first; port < last; port++) {
         listen(port).close();
       }
     } catch (IOException taken) {
@@ -37,9 +41,21 @@ public final class Ports implements AutoCloseable {
   }
 
   public static Ports claim() {
+    return claim(SMALL_BLOCKS);
+  }
+
+  public static Ports claimMany() {
+    return claim(LARGE_BLOCKS);
+  }
+
+  private static Ports claim(Range range) {
     for (int tries = 1; ; tries++) {
       try {
-        return new Ports(BLOCK * ThreadLocalRandom.current().nextInt(FIRST / BLOCK, END / BLOCK));
+        return new Ports(
+            range.block
+                * ThreadLocalRandom.current()
+                    .nextInt(range.first / range.block, range.end / range.block),
+            range.block);
       } catch (IOException taken) {
         if (tries == TRIES) {
           throw new UncheckedIOException("No block of ports is free.", taken);
@@ -56,7 +72,7 @@ public final class Ports implements AutoCloseable {
   }
 
   public int next() {
-    if (used == BLOCK - 1) {
+    if (first + used == last) {
       throw new IllegalStateException("Every port of the block has been used.");
     }
     return first + used++;

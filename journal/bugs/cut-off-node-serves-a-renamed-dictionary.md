@@ -1,0 +1,11 @@
+# Cut off node serves a renamed dictionary
+
+**Found by:** an independent tester (a model).
+
+**How it showed:** A credential may use only the dictionary 'd'. One of three nodes is cut off from the others, and 'd' is renamed to 'private', which ends that credential's right to it. Through the node that is cut off, it still decodes the values, for as long as the cut lasts.
+
+**Cause,** from reading the code: The limit is checked against the name in the node's own topology, which has no lease.
+
+**Fix:** In part. A client now [confirms a name with the leader](cut-off-voter-gives-the-old-name.md), so the command is refused. The node's own check is unchanged, so by the code a client that reaches only that node, or has kept the dictionary open, still decodes.
+
+**Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/cut-off-node-serves-a-renamed-dictionary.sh).

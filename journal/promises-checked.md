@@ -94,3 +94,11 @@ Several columns are staged outside `OwnPart`, which would have removed the first
 The 56 s and 57 s are both from seed 13, which had frozen, full and dead disks. Its logs were not kept, so their cause is not known.
 
 The recorder missed the leak that e1ad3699 fixes, which [the simulator](../docs/simulator.md) found: it never searches the disks for erased bytes after a fault.
+
+## Up to 66 nodes, at 78d2137f
+
+An independent tester (a model) recorded six runs, of 3 to 66 nodes: 35,886 requests, 5,629 versions and 50 faults. They included Java and Python calls, Spark in local mode,
+`--own-files`, S3, marks and forbidden requests. None showed a violation. Its checker caught 152 of 154 planted errors. One miss is caught when planted alone. The other is a gap: once
+`erase` names an unreached node, decodes of that value at earlier versions are excused. Flipped bits, rot, memory, upgrades, formats, SQL, and lost or delayed packets were not judged.
+
+Its three finds came from reading the code: [a lost crew](bugs/send-ahead-commits-without-the-crew.md), [an unwitnessed base](bugs/load-base-shows-an-unwitnessed-version.md) and [a relay's cut link](bugs/relays-cut-link-strikes-sound-nodes.md).

@@ -129,7 +129,7 @@ final class RestatingTest extends Workbench {
     delete("out/day=0/c.r2.txt");
     cli.run("forget", "out/day=0").succeeded();
     write("late/day=1/late.txt", "late\n");
-    load("late", "--append", "--id", "late").failed(1, "a new --id and --revision 2");
+    load("late", "--append", "--id", "late").failed(1, "the same --id and --revision 2");
     load("late", "--append", "--id", "late", "--revision", 2).succeeded();
     assertThat(dataFilesIn("out")).containsExactly("day=1/c.r2.txt", "day=1/late.r2.txt");
     cli.run("bitmap", "out", "--out", "b").succeeded();

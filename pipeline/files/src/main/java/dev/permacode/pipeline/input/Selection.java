@@ -73,6 +73,16 @@ public record Selection(
 
   /** Stands for these PATHs and options, whatever the files hold. */
   public String digest(@Nullable Object... options) throws IOException {
+    return digestOf(paths, options);
+  }
+
+  /** Stands for the PATHs as they were given, whatever their patterns match. */
+  public String digestAsGiven() throws IOException {
+    return digestOf(given);
+  }
+
+  private static String digestOf(List<Location> paths, @Nullable Object... options)
+      throws IOException {
     List<String> words = new ArrayList<>(Arrays.stream(options).map(String::valueOf).toList());
     for (Location path : paths) {
       words.add(path.real().toString());

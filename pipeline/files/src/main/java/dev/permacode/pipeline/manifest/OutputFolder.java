@@ -137,6 +137,18 @@ public record OutputFolder(Location location) {
     return false;
   }
 
+  /** Of all the manifests that its log has published, or 0. It reads every entry. */
+  public long highestRevisionEver() throws IOException {
+    long highest = 0;
+    for (long number : numbers()) {
+      for (String file : entry(number).manifests().keySet()) {
+        ManifestName name = ManifestName.parse(file);
+        highest = Math.max(highest, name == null ? 0 : name.revision());
+      }
+    }
+    return highest;
+  }
+
   /** Returns false if another run has created the entry after that one. */
   public boolean createEntryAfter(long number, LogEntry entry, Audience audience)
       throws IOException {

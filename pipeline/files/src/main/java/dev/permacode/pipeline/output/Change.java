@@ -65,6 +65,9 @@ final class Change {
   private final Names names;
   private final long startedMicros;
 
+  /** Whether the folder is no longer to count as forgotten once the run has written to it. */
+  private final boolean reopens;
+
   /** The files of the manifests that go, whether or not the run writes them again. */
   private final Set<String> replacedFiles = new HashSet<>();
 
@@ -95,6 +98,10 @@ final class Change {
     boolean isAtFloor = revision.number() == state.floor();
     takes =
         !request.has(APPEND) && !(isAtFloor && state.owner().equals(Optional.of(revision.id())));
+    reopens =
+        state.wasForgotten()
+            && target.below().isEmpty()
+            && (takes || (!request.forgets() && hasOnlyItsLog(folder)));
     if (head.number() == 0) {
       Adoption.checkNotNeeded(folder);
       if (target.below().isEmpty()) {
@@ -160,13 +167,18 @@ final class Change {
           && (target.below().isEmpty() || !target.files().isEmpty())) {
         throw outranked(above.folder(), above.state());
       }
-      isUnknown |= head.number() == 0 && above.state().wasForgotten();
+      isUnknown |= above.state().wasForgotten() && !folder.hasEverHad("");
     }
     if (isUnknown && target.below().isEmpty()) {
       needOverwrite(
           folder
               + " was deleted and forgotten, perhaps at this revision, and this would fill it again");
     }
+  }
+
+  /** Then its floor is above every id's revision. Else a new id may be a restated one's retry. */
+  private static boolean hasOnlyItsLog(OutputFolder forgotten) throws IOException {
+    return forgotten.manifestNames("").isEmpty() && forgotten.hasEverHad("");
   }
 
   private void judgeManifests() throws IOException {
@@ -412,7 +424,9 @@ final class Change {
               .raisedTo(revision.number(), Optional.of(revision.id()))
               .withNoMarks()
               .startedAt(startedMicros);
-      state = state.withForgotten(state.wasForgotten() && !target.below().isEmpty());
+    }
+    if (reopens) {
+      state = state.withForgotten(false);
     }
     for (Origin origin : manifest.origins()) {
       state = state.having(origin);
@@ -460,10 +474,14 @@ final class Change {
     if (request.sumsUp()) {
       return Refusal.overtaken(folder);
     }
+    // Readers will wait for a new id, and no other ends that.
+    boolean isNew =
+        request.has(APPEND) && !destinations.at("").folder().hasEverHad(revision.idDigest());
     return Refusal.of(
         "%s has been restated or forgotten: it is at revision %d, and this is revision %d."
                 .formatted(folder, other, revision.number())
-            + " To add late files, give --append, a new --id and --revision %d.".formatted(other)
+            + " To add late files, give --append, %s --id and --revision %d."
+                .formatted(isNew ? "the same" : "a new", other)
             + " To replace %s in --out, give --revision %d."
                 .formatted(request.has(APPEND) ? "this id's files" : "everything", nextRevision()));
   }

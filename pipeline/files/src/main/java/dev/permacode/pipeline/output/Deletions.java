@@ -56,18 +56,30 @@ final class Deletions {
     }
     Map<Location, Long> partitions = partitionsAtOrBelow(real, folders);
     folders.addAll(partitions.keySet());
+    Floors floors = new Floors();
     int forgotten = 0;
+    int itself = 0;
     Location parent = real.parent();
     if (!real.isFolder() && parent != null && hasHad(new OutputFolder(parent), real.name())) {
       forgotten += forgetIn(new OutputFolder(parent), real.name(), 0);
+    } else if (parent != null && !folders.contains(real) && mayHaveBeenAnOutput(real)) {
+      // It may have held more than the partitions that are named above.
+      itself = forgetIn(new OutputFolder(real), null, leastRevision(real, 1, floors));
     }
     for (Location folder : folders) {
-      forgotten += forgetIn(new OutputFolder(folder), null, partitions.getOrDefault(folder, 0L));
+      Long named = partitions.get(folder);
+      long revision = named == null ? 0 : leastRevision(folder, named, floors);
+      forgotten += forgetIn(new OutputFolder(folder), null, revision);
     }
-    boolean isUnknown = forgotten == 0 && parent != null && real.status() == null;
-    return isUnknown && mayHaveBeenAnOutput(real)
-        ? forgetIn(new OutputFolder(real), null, 1)
-        : forgotten;
+    return Math.max(forgotten, itself);
+  }
+
+  /** What lay below a restated folder had its revision. A floor that forget set has no owner. */
+  private static long leastRevision(Location folder, long known, Floors floors) throws IOException {
+    return floors.above(folder).stream()
+        .filter(above -> above.state().owner().isPresent())
+        .mapToLong(above -> above.state().floor())
+        .reduce(known, Math::max);
   }
 
   private static boolean hasHad(OutputFolder folder, String file) throws IOException {
@@ -204,6 +216,9 @@ final class Deletions {
     LogEntry.State state = head.state().withoutLost(gone.lost);
     if (gone.isAll) {
       long highest = Math.max(revisionAbove, Change.highestRevision(folder, head, ""));
+      if (gone.manifests.isEmpty()) {
+        highest = Math.max(highest, folder.highestRevisionEver());
+      }
       state = state.raisedTo(highest + 1, Optional.empty()).withForgotten(gone.manifests.isEmpty());
     }
     return new LogEntry(

@@ -341,7 +341,7 @@ public final class FolderOutlet implements Outlet, Closeable {
                 + " Rename the file, or add --hidden read.");
       }
     }
-    noteInputs(inputs.selection().digest(), List.copyOf(byName.keySet()));
+    noteInputs(inputs.selection().digestAsGiven(), List.copyOf(byName.keySet()));
   }
 
   void noteInputs(String paths, List<String> names) {

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.LocalFile;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -134,6 +135,66 @@ final class FloorsTest extends OneLake {
     load(hour + "8 --overwrite");
     load(hour + "9");
     assertHolds("eu/a us/b");
+  }
+
+  @Test
+  void aRestatedDaysRerunDoesNotBringBackAnHourThatWasItsOwnOutput() throws IOException {
+    load("us/b --revision 2");
+    load("a --out out/eu --revision 2");
+    deleteAndForget("out/eu");
+    refuse("eu/a us/b --revision 2", "forgotten", "--revision 3");
+    assertHolds("us/b");
+  }
+
+  @Test
+  void forgettingAStragglersNoteDoesNotLetItIn() throws IOException {
+    String hour = "a --out out/eu/h0 --revision 2";
+    load(hour);
+    load("b --out out/us");
+    deleteAndForget("out/eu");
+    refuseAndMiss(hour, "forgotten");
+    OutputFolder folder = new OutputFolder(lake.at("out/eu/h0"));
+    assertThat(forgetting.run(folder.fileOf(folder.notes().getFirst()))).isTrue();
+    refuse(hour, "forgotten");
+    assertHolds("us/b");
+  }
+
+  @Test
+  void forgettingAPartlyBackfilledDayCoversItsOtherHours() throws IOException {
+    load("eu/h0/a us/b");
+    load("c --out out/eu/h1");
+    deleteAndForget("out/eu");
+    assertThat(forgetting.deleted(lake.at("out/eu"))).isZero();
+    assertThat(lake.alone(LoadLine.of("c --out out/eu/h1"))).contains("forgotten");
+    assertThat(lake.at("out/eu/h1/c.txt").status()).isNull();
+  }
+
+  @Test
+  void anEmptiedFolderThatIsFilledAgainTakesNewIdsAndNoOldOnes() throws IOException {
+    load("a --id g --append --revision 2");
+    load("b --id h --append");
+    List.of("out/a.", "out/b.", "out/_permacode-").forEach(this::delete);
+    assertThat(forgetting.deleted(lake.at("out"))).isOne();
+    load("c --id i --append --revision 3 --overwrite");
+    load("d --id j --append --revision 3");
+    refuse("a --id g --append --revision 2", "at revision 3", "a new --id");
+    assertHolds("c d");
+  }
+
+  @Test
+  void aFolderThatLostItsLogTooCannotTellANewIdFromAnOldOne() throws IOException {
+    String old = "a --out out/eu --id g --append --revision 2";
+    load(old);
+    load("b --out out/us");
+    deleteAndForget("out/eu");
+    load("c --out out/eu --id h --append --revision 2 --overwrite");
+    load("d --out out/eu --id i --append --revision 2 --overwrite");
+    refuseAndMiss(old, "forgotten", "--overwrite");
+  }
+
+  private void deleteAndForget(String folder) throws IOException {
+    delete(folder + "/");
+    assertThat(forgetting.deleted(lake.at(folder))).isOne();
   }
 
   @Test

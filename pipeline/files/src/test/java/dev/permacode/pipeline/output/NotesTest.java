@@ -3,7 +3,16 @@ package dev.permacode.pipeline.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.input.Hidden;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.store.Location;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +49,29 @@ final class NotesTest extends OneLake {
     assertThat(lake.alone(LoadLine.of("a --command encode"))).contains("did not finish");
     load(rerun);
     assertHolds(rerun);
+  }
+
+  @Test
+  void aPatternIsTheSamePathWhateverItMatches() throws Exception {
+    Scheduler scheduler = new SystemScheduler();
+    beginWithPatternMatching("a", scheduler).close();
+    assertUnreadable("out", "failed");
+    try (FolderOutlet retry = beginWithPatternMatching("b", scheduler);
+        Output output = retry.open(LoadLine.of("b").plan(0), new SpareCores(scheduler, 0))) {
+      output.write(null, (_, _) -> 0);
+    }
+    assertThat(lake.records("open")).isEmpty();
+  }
+
+  private FolderOutlet beginWithPatternMatching(String file, Scheduler scheduler)
+      throws IOException {
+    LoadLine line = LoadLine.of(file);
+    List<Location> pattern = List.of(lake.at("in/*.txt"));
+    List<Location> matches = List.of(lake.at("in/" + file + ".txt"));
+    Selection selection = new Selection(pattern, matches, null, null, Hidden.REFUSE, false, "");
+    FolderOutlet outlet = FolderOutlet.begin(lake.at("out"), line.request(0), pattern, scheduler);
+    outlet.checkApart(new Inputs(selection, line.inputs(0).files(), Set.of()));
+    return outlet;
   }
 
   @Test

@@ -50,8 +50,8 @@ final class RevisionsTest extends OneLake {
   void aHigherRevisionReplacesItAndALowerOneIsRefused() throws IOException {
     load("a");
     load("b --revision 7");
-    refuse("a b --revision 6 --overwrite", "at revision 7", "--revision 8");
-    refuseAndMiss("c --id late --append", "--append, a new --id and --revision 7");
+    refuse("a b --revision 6 --overwrite", "at revision 7", "a new --id", "--revision 8");
+    refuseAndMiss("c --id late --append", "--append, the same --id and --revision 7");
     load("c --id late --append --revision 7");
     assertHolds("b c");
   }

@@ -96,8 +96,8 @@ final class Change {
     LogEntry.State state = head.state();
     names = new Names(request, destinations, target, state);
     boolean isAtFloor = revision.number() == state.floor();
-    takes =
-        !request.has(APPEND) && !(isAtFloor && state.owner().equals(Optional.of(revision.id())));
+    boolean isOwner = isAtFloor && state.owner().equals(Optional.of(revision.id()));
+    takes = !request.has(APPEND) && !isOwner;
     reopens =
         state.wasForgotten()
             && target.below().isEmpty()
@@ -115,7 +115,7 @@ final class Change {
       throw ofAnotherId(state.owner().get());
     }
     if (!request.sumsUp() && !request.forgets()) {
-      checkFloors(floors);
+      checkFloors(floors, isOwner);
     }
     judgeManifests();
     replaced.values().forEach(manifest -> replacedFiles.addAll(manifest.files().keySet()));
@@ -159,9 +159,9 @@ final class Change {
         .filter(note -> note.part() != request.part().index() && !endedNotes.contains(note));
   }
 
-  private void checkFloors(Floors floors) throws IOException {
+  private void checkFloors(Floors floors, boolean isOwner) throws IOException {
     // A straggler's own log would refuse it, unless that is the one that was deleted.
-    boolean isUnknown = head.state().wasForgotten();
+    boolean isUnknown = head.state().wasForgotten() && !isOwner;
     for (Floors.Above above : floors.above(folder.location())) {
       if (revision.number() < above.state().floor()
           && (target.below().isEmpty() || !target.files().isEmpty())) {

@@ -192,6 +192,16 @@ final class FloorsTest extends OneLake {
     refuseAndMiss(old, "forgotten", "--overwrite");
   }
 
+  @Test
+  void anHourThatItsDayHasFilledAgainTakesLateFilesAtThatRevision() throws IOException {
+    load("eu/a");
+    deleteAndForget("out/eu");
+    load("eu/a --revision 2");
+    load("a b --out out/eu --revision 2");
+    refuse("c --out out/eu --revision 3", "forgotten");
+    assertHolds("eu/a eu/b");
+  }
+
   private void deleteAndForget(String folder) throws IOException {
     delete(folder + "/");
     assertThat(forgetting.deleted(lake.at(folder))).isOne();

@@ -2,7 +2,7 @@
 # Hours are their own --out. Retention deletes and forgets day 1. A late retry of one of its hours is rightly refused, but leaves a note, so readers refuse the whole table.
 # FORM=back: the hour was at revision 2. Once the note is forgotten as the message says ("if they are not wanted"), the next retry exits 0 and the forgotten rows are back.
 # Cause: FolderOutlet.wouldBeMissed ignores a forgotten folder above; Change.checkFloors heeds it only while head.number() == 0, and forget NOTE writes entry 1.
-# Right: the table stays readable, without day 1 (P21, command-line: Forgetting). CONTROL=1 forgets the hour, not the day.
+# Right: the table stays readable, without day 1. CONTROL=1 forgets the hour, not the day.
 set -u
 P=${PORT:?}
 PC=${PERMACODE:-$PWD/bin/permacode}

@@ -103,6 +103,11 @@ public final class Truth implements Observer {
     return Optional.ofNullable(placedWhileFrozen.get(layout(of).spec().id()));
   }
 
+  /** The catalog has gone back to this layout, and knows nothing of later moves. */
+  public void goBackTo(Layout layout) {
+    placedWhileFrozen.put(layout.spec().id(), layout);
+  }
+
   public boolean isFrozen() {
     return frozen;
   }

@@ -1,5 +1,6 @@
 package dev.permacode.simulator.workload;
 
+import dev.permacode.core.protocol.Layout;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
@@ -27,6 +28,7 @@ public final class SnapshotDrill {
     Map<Host, Drive.Image> snapshots = new LinkedHashMap<>();
     cluster.hosts().forEach(host -> snapshots.put(host, host.drive().imageAfterPowerLoss()));
     int kept = cluster.ledger.latest();
+    Layout layout = cluster.truth.layout();
     boolean hadStrings = cluster.ledger.entries().stream().anyMatch(it -> !it.added().isEmpty());
     for (int left = cluster.chance.between(1, 3); left > 0; left--) {
       workload.commitOneMore();
@@ -43,6 +45,7 @@ public final class SnapshotDrill {
     }
     cluster.world.log("FAULT", () -> "every disk goes back to its snapshot");
     snapshots.forEach(Host::stopWith);
+    cluster.truth.goBackTo(layout);
     cluster.witness.setHealth(cluster.chance.pick(List.of(SimWitness.Health.values())));
     cluster.world.after(
         cluster.chance.millis(1_000, 30_000),

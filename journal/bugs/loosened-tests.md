@@ -77,3 +77,5 @@ Since then the six excuses are narrowed (47f7e9d0), `SpoiltCopyTest` has its res
 
 Seed 686 failed `DurableOnAMajority` at 0b7ea64d, by the check's mistake. Shard 1 moved from holders 1 and 4 to 2 and 4 after `SnapshotDrill` had taken its snapshots. After the restore a third node
 deleted its old copy, once both 1 and 4 had proved theirs and 1 had read it from its disk. The check still asked for holder 2, of which the restored cluster had never heard. It now goes by the layout of the snapshots. No seed's run changes.
+Another reader (a model) approved that as strict, by reading only. `DeletesOnlyTheNeedless` goes by the same layout, and so excuses holders that only the lost one had. The reader also saw older gaps: that check skips holders
+that only the restored layout has, no `Place` is checked after a loss, and `AmnesiaDrill` could raise the same false alarm.

@@ -6,3 +6,5 @@
 - **Fix:** `--header` confirms just that. Checking the rows before refusing the header would not have covered later files, or later hours.
 - **Test:** `FramingTest.rowsAreStillCheckedOnceAHeaderIsVouchedFor`, in `cli`.
 - **Cost:** One more option.
+
+The option's new field at first changed the text of `Framing`, whose digest outputs store, so no earlier release's job could be rerun. `StoredClusterTest` caught that, and the text is now fixed.

@@ -26,6 +26,14 @@ public record Framing(
   public static final Framing USUAL =
       new Framing(true, false, 0, null, null, null, null, false, false);
 
+  /** Outputs store a digest of this text, by which a rerun is known, so it must never change. */
+  @Override
+  public String toString() {
+    return "Framing[header=%s, skippedLines=%s, delimiter=%s, quote=%s, escape=%s, encoding=%s, unquotesJson=%s, allowsAbsent=%s]"
+        .formatted(
+            header, skippedLines, delimiter, quote, escape, encoding, unquotesJson, allowsAbsent);
+  }
+
   /** What may enclose a cell. */
   public enum Quote {
     DOUBLE,

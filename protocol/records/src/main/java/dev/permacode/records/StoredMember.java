@@ -5,13 +5,21 @@ import dev.permacode.core.wire.Tag;
 
 /** A {@link Member} on disk. */
 public record StoredMember(
-    @Tag(1) int id, @Tag(2) StoredAddress address, @Tag(3) String rack, @Tag(4) boolean draining) {
+    @Tag(1) int id,
+    @Tag(2) StoredAddress address,
+    @Tag(3) String rack,
+    @Tag(4) boolean draining,
+    @Tag(value = 5, since = 5) long ticket) {
   public static StoredMember of(Member member) {
     return new StoredMember(
-        member.id(), StoredAddress.of(member.address()), member.rack(), member.draining());
+        member.id(),
+        StoredAddress.of(member.address()),
+        member.rack(),
+        member.draining(),
+        member.ticket());
   }
 
   public Member toMember() {
-    return new Member(id, address.toAddress(), rack, draining);
+    return new Member(id, address.toAddress(), rack, draining, ticket);
   }
 }

@@ -133,7 +133,7 @@ class CatalogServiceTest {
   private static Reply joinFromTheOriginal(CatalogService service, Address seed) {
     CatalogRequest.Join join =
         new CatalogRequest.Join(
-            0, new Address("joiner", 1), "", FormatLevel.newest(), List.of(seed));
+            0, new Address("joiner", 1), "", FormatLevel.newest(), List.of(seed), 0);
     return service.answer(new Envelope(1, Envelope.ANY_NODE, 0, join), join);
   }
 

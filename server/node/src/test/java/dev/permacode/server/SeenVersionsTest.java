@@ -144,6 +144,7 @@ class SeenVersionsTest {
                   false,
                   new int[0],
                   new int[0],
+                  false,
                   false));
           return heeded.isDone();
         });

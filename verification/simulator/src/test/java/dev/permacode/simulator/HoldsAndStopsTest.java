@@ -11,11 +11,13 @@ import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.io.File;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +95,23 @@ class HoldsAndStopsTest extends OperatedCluster {
 
     restore(scene.copyDisks());
     assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  @Test
+  void norDoesOneThatFollowsATryWhichTimedOutLongAgo() {
+    load(IDS, "apple");
+    Map<String, byte[]> earlier = Map.copyOf(cluster.witness.files());
+    leaveAloneAVoterThatMisses(() -> load(IDS, "banana"));
+    Map<String, byte[]> later = Map.copyOf(cluster.witness.files());
+    cluster.witness.files().clear();
+    cluster.witness.files().putAll(earlier);
+    cluster.witness.setHealth(SimWitness.Health.HANGING);
+    failure(Kind.UNAVAILABLE, it -> it.resume(IDS, 1));
+    cluster.witness.setHealth(SimWitness.Health.SOUND);
+    scene.world.runFor(A_WHILE);
+    cluster.witness.files().putAll(later);
+
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
   }
 
   private void leaveAloneAVoterThatMisses(Runnable change) {

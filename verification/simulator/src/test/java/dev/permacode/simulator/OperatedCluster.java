@@ -3,6 +3,7 @@ package dev.permacode.simulator;
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
 import dev.permacode.backup.RestoreRun;
+import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.Import;
 import dev.permacode.client.Origin;
@@ -41,14 +42,12 @@ abstract class OperatedCluster extends ScriptedCluster {
   }
 
   void restoreBackupAs(String name) {
-    call(
-        it ->
-            RestoreRun.restore(
-                it,
-                Backup.open(new LocalFile(backup), OptionalLong.empty()),
-                name,
-                3,
-                Watcher.NONE));
+    call(it -> restoreBackup(it, name));
+  }
+
+  Summary restoreBackup(Permacode client, String name) {
+    Backup newest = Backup.open(new LocalFile(backup), OptionalLong.empty());
+    return RestoreRun.restore(client, newest, name, 3, Watcher.NONE);
   }
 
   static Import.Result importPair(Permacode client, String name, String value, long code) {

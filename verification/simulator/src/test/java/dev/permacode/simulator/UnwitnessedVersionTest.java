@@ -126,6 +126,30 @@ class UnwitnessedVersionTest extends OperatedCluster {
   }
 
   @Test
+  void soDoesOneThatCanStillReadIt() {
+    witness.makeReadOnlyOn(cluster.leader().orElseThrow());
+    assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("read-only"));
+
+    scene.world.runFor(Scene.LIMIT);
+
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    assertThat(witness.files().keySet()).noneMatch(it -> it.endsWith(".trial"));
+  }
+
+  @Test
+  void butNotIfNoVoterCanWriteIt() {
+    Host leader = cluster.leader().orElseThrow();
+    long term = leader.leadingTerm();
+    cluster.hosts().forEach(witness::makeReadOnlyOn);
+    call(Permacode::status);
+
+    scene.world.runFor(Scene.LIMIT.multipliedBy(2));
+
+    assertThat(leader.leadingTerm()).isEqualTo(term);
+    assertThat(call(it -> it.dictionary(IDS).latest()).version()).isEqualTo(1);
+  }
+
+  @Test
   void aSlowWitnessCostsOnlyTime() {
     witness.slowDown(Duration.ofMillis(400));
     create("new");

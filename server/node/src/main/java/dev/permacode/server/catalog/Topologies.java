@@ -35,7 +35,7 @@ final class Topologies {
   /** Nobody dials port 0. */
   private static Member nowhere(Member member) {
     Address address = new Address(member.address().host(), 0);
-    return new Member(member.id(), address, member.rack(), member.draining());
+    return new Member(member.id(), address, member.rack(), member.draining(), member.ticket());
   }
 
   static Topology upgrade(Topology old, int level) {
@@ -58,13 +58,16 @@ final class Topologies {
     Optional<Member> occupant = old.memberAt(admit.address());
     int id = admit.node() >= 0 ? admit.node() : occupant.map(Member::id).orElse(members.size());
     if (id == members.size()) {
-      members.add(new Member(id, admit.address(), admit.rack(), false));
+      members.add(new Member(id, admit.address(), admit.rack(), false, admit.ticket()));
     } else {
       // One id an address, so that no process is ever counted twice (R10).
       occupant.ifPresent(former -> members.set(former.id(), nowhere(former)));
-      // A drained node that comes back with an empty folder is a new machine.
-      boolean draining = members.get(id).draining() && admit.node() >= 0;
-      members.set(id, new Member(id, admit.address(), admit.rack(), draining));
+      // A drained node that comes back with another empty folder is a new machine.
+      Member before = members.get(id);
+      long ticket = admit.node() >= 0 ? before.ticket() : admit.ticket();
+      boolean draining =
+          before.draining() && (admit.node() >= 0 || (ticket != 0 && ticket == before.ticket()));
+      members.set(id, new Member(id, admit.address(), admit.rack(), draining, ticket));
     }
     return revise(old, members, old.layouts());
   }
@@ -72,7 +75,7 @@ final class Topologies {
   static Topology drain(Topology old, int node) {
     Member member = old.member(node);
     List<Member> members = new ArrayList<>(old.members());
-    members.set(node, new Member(node, member.address(), member.rack(), true));
+    members.set(node, new Member(node, member.address(), member.rack(), true, member.ticket()));
     return revise(old, members, old.layouts());
   }
 

@@ -196,6 +196,10 @@ final class WitnessKeeper {
     return !isUnused() && away.filter(Deadline::passed).isPresent();
   }
 
+  boolean cannotWrite() {
+    return round.isWriting() && (hangs() || !last.trouble().isEmpty());
+  }
+
   private boolean hangs() {
     return roundDue.filter(Deadline::passed).isPresent();
   }

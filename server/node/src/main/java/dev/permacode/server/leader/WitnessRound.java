@@ -9,6 +9,7 @@ import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.LateWrites;
+import dev.permacode.server.witness.Rivals;
 import dev.permacode.server.witness.SetApart;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
@@ -55,6 +56,7 @@ final class WitnessRound {
   private final Map<Long, Long> offered = new ConcurrentHashMap<>();
 
   private volatile Map<Long, Fork> forks = Map.of();
+  private volatile boolean isWriting;
 
   WitnessRound(Office office, Sightings sightings, Witness witness) {
     this.office = office;
@@ -86,7 +88,8 @@ final class WitnessRound {
         continue;
       }
       List<Reached> seen = before.reachedWithKin();
-      List<Reached> lost = judge(before, seen);
+      List<Reached> lost =
+          judge(before, seen, new Rivals(catalog, before, files.readStrangers(before)));
 
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return false;
@@ -95,7 +98,7 @@ final class WitnessRound {
           catalog.isAnyOpen() || (catalog.topology().layouts().isEmpty() && losses.isEmpty());
       if (!goesOn && before.reached().stream().noneMatch(this::isDroppedSince)) {
         // This catalog may yet be put aside, or be the one that another has left behind.
-        tell.accept(standing.furthestHeld(before.reached()));
+        tell.accept(furthestBeforeAnyFork(before.reached()));
         return true;
       }
       WitnessEntry entry = goesOn ? entryAfter(apart, lost) : withDropsAlone(apart);
@@ -106,21 +109,25 @@ final class WitnessRound {
       if (goesOn) {
         entry.dictionaries().forEach(it -> offered.put(it.dictionary(), it.head().version()));
       }
+      isWriting = true;
       String own =
           files.add(
               cluster,
               origin,
               office.scheduler.randomLong(),
               catalog.mayUseFormat(5) ? lateWrites.stamp(entry, before) : entry);
+      isWriting = false;
       Set<String> expected = before.namesWithKin();
       expected.add(own);
       Contents after = SetApart.in(files.read(cluster, origin), identity).rest();
-      if (after.namesWithKin().equals(expected)) {
+      if (after.namesWithKin().equals(expected)
+          && after.hasEveryStrangerOf(before)
+          && !isNews(new Rivals(catalog, before, files.readStrangers(after)))) {
         if (identity == 0 && witness.isNamed()) {
           adopt(files, cluster);
         }
 
-        tell.accept(standing.furthestHeld(entry.dictionaries()));
+        tell.accept(furthestBeforeAnyFork(entry.dictionaries()));
         files.deleteEntriesOf(before);
         lateWrites.noteDeleted(before, own);
         return true;
@@ -128,6 +135,21 @@ final class WitnessRound {
       // Nobody has been told of it, so it need not stop the other writer.
       files.delete(own);
     }
+  }
+
+  private Map<Long, Reached> furthestBeforeAnyFork(List<Reached> records) {
+    return standing.furthestHeld(
+        records.stream()
+            .filter(
+                it ->
+                    fork(it.dictionary()).stream()
+                        .allMatch(fork -> it.head().version() <= fork.version()))
+            .toList());
+  }
+
+  private boolean isNews(Rivals rivals) {
+    return !forks.keySet().containsAll(rivals.forks().keySet())
+        || rivals.newStops().stream().anyMatch(it -> catalog.closure(it.dictionary()).isEmpty());
   }
 
   private WitnessEntry entryAfter(SetApart before, List<Reached> lost) {
@@ -172,6 +194,11 @@ final class WitnessRound {
     return offered.getOrDefault(dictionary, 0L);
   }
 
+  /** Whether the last write has failed, or is still running. */
+  boolean isWriting() {
+    return isWriting;
+  }
+
   private void adopt(WitnessFiles files, long cluster) {
     long identity = office.scheduler.randomLong() | 1;
     files.label(cluster, identity);
@@ -179,12 +206,20 @@ final class WitnessRound {
   }
 
   /** Stops what could give a code again. Returns what the next entry must carry on. */
-  private List<Reached> judge(Contents contents, List<Reached> seen) {
+  private List<Reached> judge(Contents contents, List<Reached> seen, Rivals rivals) {
     if (seen.stream().anyMatch(this::isOwed)) {
       // It may only be from a later leader.
       office.barrier();
     }
-    forks = standing.forks(contents);
+    for (Closure stop : rivals.newStops()) {
+      if (catalog.closure(stop.dictionary()).isEmpty()) {
+        LOG.log(Level.ERROR, stop.evidence());
+      }
+      office.propose(new Command.Close(List.of(stop)));
+    }
+    Map<Long, Fork> found = standing.forks(contents);
+    rivals.forks().forEach((dictionary, fork) -> found.merge(dictionary, fork, Fork::orWorse));
+    forks = found;
     List<Reached> lost = lastOfEach(seen.stream().filter(standing::lacks));
     Set<Long> carried = contents.goneWhole();
     // The other dictionaries have been resumed since a whole one was first missed.

@@ -27,6 +27,7 @@ import java.util.regex.Pattern;
  */
 final class IdentityFiles {
   private static final String RECORD = "identity";
+  private static final Pattern TICKET = Pattern.compile("joining-([0-9a-f]{16})");
   private static final Pattern LABEL = Pattern.compile("member-([0-9]{1,9})-of-([0-9a-f]{16})");
 
   private static final Pattern OF_A_DICTIONARY = Pattern.compile("([0-9a-f]{16})-.*");
@@ -61,6 +62,33 @@ final class IdentityFiles {
         .readOrFail()
         .or(this::readLabel)
         .orElse(new NodeIdentity(Envelope.ANY_CLUSTER, unknown, FormatLevel.OLDEST));
+  }
+
+  /**
+   * Names a folder that has no id yet, so that its restart is not taken for a new machine. A full
+   * disk does not keep the node from starting.
+   */
+  long ticket() {
+    long fresh = scheduler.randomLong() | 1;
+    try {
+      for (Matcher kept : tickets()) {
+        return Long.parseUnsignedLong(kept.group(1), 16);
+      }
+      disk.create("joining-%016x".formatted(fresh)).close();
+      disk.syncDirectory();
+    } catch (PermacodeException unwritable) {
+      System.getLogger(IdentityFiles.class.getName())
+          .log(System.Logger.Level.WARNING, unwritable.getMessage());
+    }
+    return fresh;
+  }
+
+  void deleteTicket() {
+    tickets().forEach(it -> disk.delete(it.group()));
+  }
+
+  private List<Matcher> tickets() {
+    return disk.list().stream().map(TICKET::matcher).filter(Matcher::matches).toList();
   }
 
   private Optional<NodeIdentity> readLabel() {

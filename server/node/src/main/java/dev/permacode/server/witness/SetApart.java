@@ -43,7 +43,8 @@ public record SetApart(Contents rest, long[] ids) {
               }
             });
     return new SetApart(
-        new Contents(all.cluster(), all.names(), all.entries(), heeded, all.damaged()),
+        new Contents(
+            all.cluster(), all.names(), all.entries(), heeded, all.damaged(), all.strangers()),
         next.stream().mapToLong(Long::longValue).toArray());
   }
 }

@@ -88,7 +88,7 @@ public final class Standing {
     return seen.dictionary() == dictionary && catalog.recalls(dictionary, seen.head().toHead());
   }
 
-  private static long[] resumptionsOf(Lineage lineage) {
+  static long[] resumptionsOf(Lineage lineage) {
     return lineage.resumptions().stream()
         .mapToLong(each -> Digests.fold(each.version(), lineage.eraOf(each.version())))
         .toArray();
@@ -173,12 +173,7 @@ public final class Standing {
     for (Reached each : seen) {
       for (long heir : heirsOf(each)) {
         forkFrom(each, heir, heir == each.dictionary() ? List.of(each) : seen)
-            .ifPresent(
-                fork ->
-                    forks.merge(
-                        heir,
-                        fork,
-                        (one, other) -> one.version() <= other.version() ? one : other));
+            .ifPresent(fork -> forks.merge(heir, fork, Fork::orWorse));
       }
     }
     return forks;
@@ -208,7 +203,7 @@ public final class Standing {
     long shared = held.lastSharedWith(known);
     long code = own.firstInUseAbove(catalog.head(heir, shared).size());
     return code <= Math.min(own.head().size(), theirs.size())
-        ? Optional.of(new Fork(seen.name(), shared, code, ""))
+        ? Optional.of(Fork.of(seen.name(), shared, code))
         : Optional.empty();
   }
 

@@ -43,13 +43,15 @@ public final class WitnessFiles {
    * @param kin the entries of other clusters with its origin: those that it was copied or moved
    *     from or to
    * @param damaged the names of its entries and theirs that can't be read
+   * @param strangers the names of all other entries
    */
   public record Contents(
       long cluster,
       Set<String> names,
       SortedMap<String, WitnessEntry> entries,
       SortedMap<String, WitnessEntry> kin,
-      Set<String> damaged) {
+      Set<String> damaged,
+      List<String> strangers) {
     /** Whether it is the witness of that identity, and whole. An empty one proves nothing. */
     public boolean vouchesAs(long identity) {
       return names.contains(name(cluster, identity, LABEL))
@@ -81,6 +83,13 @@ public final class WitnessFiles {
       return gone;
     }
 
+    /** A listing may show neither an entry that is replaced meanwhile, nor the new one. */
+    public boolean hasEveryStrangerOf(Contents earlier) {
+      Set<Long> clusters =
+          strangers.stream().map(WitnessFiles::clusterOf).collect(Collectors.toSet());
+      return earlier.strangers.stream().map(WitnessFiles::clusterOf).allMatch(clusters::contains);
+    }
+
     public Set<String> namesWithKin() {
       Set<String> all = new TreeSet<>(names);
       all.addAll(kin.keySet());
@@ -101,7 +110,7 @@ public final class WitnessFiles {
     return "%016x-%016x%s".formatted(cluster, id, ending);
   }
 
-  private static List<Reached> reachedIn(Collection<WitnessEntry> entries) {
+  static List<Reached> reachedIn(Collection<WitnessEntry> entries) {
     return entries.stream()
         .flatMap(entry -> Stream.concat(entry.dictionaries().stream(), entry.lost().stream()))
         .toList();
@@ -143,7 +152,8 @@ public final class WitnessFiles {
       }
       // An entry is deleted only once another has replaced it, which the next listing shows.
       if (isWhole) {
-        return new Contents(cluster, names, entries, kin, damaged);
+        return new Contents(
+            cluster, names, entries, kin, damaged, strangersIn(all, cluster, origin));
       } else if (store.names().equals(all)) {
         throw PermacodeException.unavailable(
             "The witness " + store + " lists a file that can't be opened.");
@@ -164,13 +174,45 @@ public final class WitnessFiles {
 
   /** Of every cluster but this one and its kin. */
   public List<Contents> ofStrangers(long own, long origin) {
-    return store.names().stream()
-        .filter(name -> isOne(name) && name.endsWith(ENTRY) && clusterOf(name) != own)
-        .filter(name -> origin == 0 || !name.endsWith(entryEnding(origin)))
+    return strangersIn(store.names(), own, origin).stream()
         .map(WitnessFiles::clusterOf)
         .distinct()
         .map(cluster -> read(cluster, 0))
         .toList();
+  }
+
+  private static List<String> strangersIn(Set<String> names, long own, long origin) {
+    return names.stream()
+        .filter(name -> isOne(name) && name.endsWith(ENTRY) && clusterOf(name) != own)
+        .filter(name -> origin == 0 || !name.endsWith(entryEnding(origin)))
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * The strangers' entries that were listed, or later ones. Any that makes no sense is left out, so
+   * that one cluster can't stop all that share the store.
+   */
+  public SortedMap<String, WitnessEntry> readStrangers(Contents listed) {
+    SortedMap<String, WitnessEntry> entries = new TreeMap<>();
+    for (List<String> wanted = listed.strangers(); !wanted.isEmpty(); ) {
+      List<String> gone = wanted.stream().filter(it -> !fetchIfKnownFormat(it, entries)).toList();
+      Set<Long> busy = gone.stream().map(WitnessFiles::clusterOf).collect(Collectors.toSet());
+      wanted =
+          strangersIn(busy.isEmpty() ? Set.of() : store.names(), listed.cluster(), 0).stream()
+              .filter(it -> busy.contains(clusterOf(it)) && !gone.contains(it))
+              .toList();
+    }
+    return entries;
+  }
+
+  private boolean fetchIfKnownFormat(String name, Map<String, WitnessEntry> into) {
+    try {
+      return fetch(name, into, new TreeSet<>());
+    } catch (PermacodeException e) {
+      e.rethrowUnless(PermacodeException.Kind.TOO_NEW);
+      return true;
+    }
   }
 
   /** What to tell people if an entry of any cluster but this one is damaged. */
@@ -211,6 +253,14 @@ public final class WitnessFiles {
     store.create(name, Frame.encode(WitnessEntry.class, entry, FormatLevel.newest()));
     known.put(name, entry);
     return name;
+  }
+
+  /** With a file as large as an entry, which nobody reads. */
+  void tryWriting(Contents present, long id) {
+    String name = name(present.cluster(), id, ".trial");
+    WitnessEntry sample = new WitnessEntry(present.reached(), List.of(), new long[0]);
+    store.create(name, Frame.encode(WitnessEntry.class, sample, FormatLevel.newest()));
+    store.delete(name);
   }
 
   public void label(long cluster, long identity) {

@@ -6,6 +6,7 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.LostHistory;
@@ -32,17 +33,22 @@ public final class WitnessWatch {
   private static final String IS_BEHIND =
       " lacks the newest versions. Either the leader can't write to it, or it is a copy: all nodes must see the same one.";
 
+  /** One look for a resume, which serves its retries too. */
+  private record Reading(CompletableFuture<List<Reached>> records, Deadline stale) {}
+
+  public final Tidings tidings;
+
   private final Witness witness;
   private final Scheduler scheduler;
   private final Catalog catalog;
   private final Consensus consensus;
   private final Standing standing;
-  private final AtomicReference<@Nullable CompletableFuture<List<Reached>>> asked =
-      new AtomicReference<>();
+  private final AtomicReference<@Nullable Reading> asked = new AtomicReference<>();
   private volatile Map<Long, Reached> seen = Map.of();
   private volatile Map<Long, Long> lastSeen = Map.of();
   private volatile Map<Long, Long> overruled = Map.of();
   private volatile String trouble = "";
+  private volatile boolean leaderCannotWrite;
   private volatile Optional<Deadline> reading = Optional.empty();
 
   /** What the catalog had when {@code expected} began. */
@@ -56,6 +62,7 @@ public final class WitnessWatch {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.consensus = consensus;
+    this.tidings = new Tidings(scheduler);
     this.standing = new Standing(catalog);
     this.expected = new Deadline(scheduler, Duration.ZERO);
   }
@@ -75,13 +82,29 @@ public final class WitnessWatch {
       } finally {
         reading = Optional.empty();
       }
+      readTidings(files);
       scheduler.sleep(TICK);
     }
+  }
+
+  private void readTidings(WitnessFiles files) {
+    try {
+      tidings.readIfCutOff(files, consensus.identity());
+    } catch (RuntimeException e) {
+      System.getLogger(WitnessWatch.class.getName())
+          .log(System.Logger.Level.DEBUG, "The witness can't be read either.", e);
+    }
+  }
+
+  public void notePulse(NodeRequest.Pulse pulse) {
+    tidings.notePulse(pulse);
+    leaderCannotWrite = pulse.cannotWriteWitness();
   }
 
   private boolean isDue() {
     return expected.passed()
         || !trouble.isEmpty()
+        || leaderCannotWrite
         || consensus.leader().isEmpty()
         || identity != catalog.witness()
         || !standing.reach(seen, standing.ofAll());
@@ -95,7 +118,14 @@ public final class WitnessWatch {
       return notTheClusters();
     }
     seen = standing.furthestHeld(contents.reached());
-    lastSeen = standing.lastSeen(contents.reached());
+    Map<Long, Long> last = standing.lastSeen(contents.reached());
+    new Rivals(catalog, contents, files.readStrangers(contents))
+        .forks()
+        .forEach((id, fork) -> last.computeIfPresent(id, (_, it) -> Math.min(it, fork.version())));
+    lastSeen = last;
+    if (leaderCannotWrite) {
+      files.tryWriting(contents, scheduler.randomLong());
+    }
     if (identity == 0 || standing.reach(seen, awaited)) {
       awaited = standing.ofAll();
       expected = new Deadline(scheduler, PATIENCE);
@@ -116,9 +146,13 @@ public final class WitnessWatch {
   /** A retry takes up the reading that its first try left, so a slow store gets its time. */
   private List<Reached> readAfresh(WitnessFiles files) {
     CompletableFuture<List<Reached>> fresh = new CompletableFuture<>();
-    CompletableFuture<List<Reached>> earlier = asked.compareAndExchange(null, fresh);
-    CompletableFuture<List<Reached>> answer = Objects.requireNonNullElse(earlier, fresh);
-    if (earlier == null) {
+    Reading own = new Reading(fresh, new Deadline(scheduler, PATIENCE));
+    Reading shared =
+        Objects.requireNonNull(
+            asked.updateAndGet(
+                it -> it == null || (it.records().isDone() && it.stale().passed()) ? own : it));
+    CompletableFuture<List<Reached>> answer = shared.records();
+    if (shared.equals(own)) {
       scheduler.execute(
           () -> {
             try {
@@ -134,7 +168,7 @@ public final class WitnessWatch {
     if (!scheduler.await(answer, TICK)) {
       throw PermacodeException.unavailable("The witness " + witness + " doesn't answer.");
     }
-    asked.compareAndSet(answer, null);
+    asked.compareAndSet(shared, null);
     return scheduler.join(answer);
   }
 

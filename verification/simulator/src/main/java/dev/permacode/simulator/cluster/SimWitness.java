@@ -35,6 +35,7 @@ public final class SimWitness {
   private CompletableFuture<Boolean> changed = new CompletableFuture<>();
   private final Set<String> unmountedOn = new TreeSet<>();
   private final Set<String> cutOff = new TreeSet<>();
+  private final Set<String> readOnlyOn = new TreeSet<>();
   private boolean cutsOffWriters;
   private int writes;
   private Duration delay = Duration.ZERO;
@@ -69,6 +70,10 @@ public final class SimWitness {
 
   public void unmountOn(Host host) {
     unmountedOn.add(host.name());
+  }
+
+  public void makeReadOnlyOn(Host host) {
+    readOnlyOn.add(host.name());
   }
 
   public SortedMap<String, byte[]> files() {
@@ -128,6 +133,9 @@ public final class SimWitness {
       @Override
       public void create(String name, byte[] bytes) {
         travel();
+        if (readOnlyOn.contains(process.host())) {
+          throw PermacodeException.unavailable("The witness is read-only.");
+        }
         inSight().put(name, bytes);
         writes++;
         if (cutsOffWriters) {

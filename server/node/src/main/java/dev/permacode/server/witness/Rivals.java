@@ -1,0 +1,153 @@
+package dev.permacode.server.witness;
+
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.records.Closure;
+import dev.permacode.records.WitnessEntry;
+import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.witness.WitnessFiles.Contents;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The dictionaries in other clusters that have the origin of one of this catalog's: its original,
+ * or a restore of its backup. All go on from the same codes, so only one may take loads.
+ */
+public final class Rivals {
+  /**
+   * @param confirmed the newest version of the catalog's that surely came before the rival's
+   */
+  private record Rival(
+      DictionarySpec spec, Lineage own, Head confirmed, String file, Reached theirs) {
+    long size() {
+      return theirs.head().size();
+    }
+
+    /** One that is behind has no code that is yet to be given here, and stops itself. */
+    boolean hasTakenOver() {
+      return !own.isResumedAfter(size())
+          && (size() > confirmed.size() || (size() == confirmed.size() && isResumedApart()));
+    }
+
+    private boolean isResumedApart() {
+      long[] known = Standing.resumptionsOf(own);
+      return !theirs.isDropped()
+          && Arrays.stream(theirs.resumptions())
+              .anyMatch(id -> Arrays.stream(known).noneMatch(it -> it == id));
+    }
+
+    Closure stop() {
+      return new Closure(
+          spec.id(),
+          "Another cluster has gone on with the same dictionary, as '%s', up to code %d (see %s in the witness). Only one of the two can take loads, so a resume here stops that one."
+              .formatted(theirs.name(), size(), file),
+          size());
+    }
+
+    Optional<Fork> fork() {
+      long code = own.firstInUseAbove(confirmed.size());
+      boolean isFinal = code <= size() && !theirs.isDropped();
+      return code <= own.head().size() && (isFinal || hasTakenOver())
+          ? Optional.of(Fork.withRival(spec.name(), confirmed.version(), code, file, isFinal))
+          : Optional.empty();
+    }
+  }
+
+  private final Catalog catalog;
+  private final Contents own;
+  private final SortedMap<String, WitnessEntry> strangers;
+
+  /** {@code own} is what the witness had before this round's write. */
+  public Rivals(Catalog catalog, Contents own, SortedMap<String, WitnessEntry> strangers) {
+    this.catalog = catalog;
+    this.own = own;
+    this.strangers = strangers;
+  }
+
+  /** For each dictionary that has to give way, unless it has stopped for those codes already. */
+  public List<Closure> newStops() {
+    return all().stream()
+        .filter(Rival::hasTakenOver)
+        .map(Rival::stop)
+        .filter(
+            stop ->
+                catalog
+                    .closure(stop.dictionary())
+                    .filter(it -> it.highestCode() >= stop.highestCode())
+                    .isEmpty())
+        .toList();
+  }
+
+  /** By dictionary, where it has committed codes that must not be confirmed. */
+  public Map<Long, Fork> forks() {
+    Map<Long, Fork> forks = new LinkedHashMap<>();
+    for (Rival rival : all()) {
+      rival.fork().ifPresent(fork -> forks.merge(rival.spec().id(), fork, Fork::orWorse));
+    }
+    return forks;
+  }
+
+  private List<Rival> all() {
+    List<Rival> all = new ArrayList<>();
+    if (strangers.isEmpty()) {
+      return all;
+    }
+    synchronized (catalog) {
+      // A restore that has yet to be resumed gives no codes, and its resume answers for the rest.
+      Map<Long, DictionarySpec> byOrigin =
+          catalog.topology().layouts().stream()
+              .map(Layout::spec)
+              .filter(it -> catalog.restoredRule(it.id()).isEmpty())
+              .collect(Collectors.toMap(DictionarySpec::origin, it -> it));
+      strangers.forEach(
+          (file, entry) -> {
+            for (Reached theirs : WitnessFiles.reachedIn(List.of(entry))) {
+              DictionarySpec spec = byOrigin.get(theirs.origin());
+              if (spec != null && hasGoneItsOwnWay(theirs, spec.id())) {
+                all.add(
+                    new Rival(
+                        spec, catalog.lineage(spec.id()), confirmed(spec.id()), file, theirs));
+              }
+            }
+          });
+    }
+    return all;
+  }
+
+  private boolean hasGoneItsOwnWay(Reached theirs, long dictionary) {
+    return theirs.dictionary() != dictionary
+        && !theirs.isFreshRestore()
+        && theirs.head().version() > 0
+        && !catalog.lineage(dictionary).contains(theirs.head().toHead());
+  }
+
+  /**
+   * An entry stays until a later round has succeeded. So the oldest is safe, while a newer one may
+   * be that of a leader who died before it could see the rival's.
+   */
+  private Head confirmed(long dictionary) {
+    Comparator<Head> byVersion = Comparator.comparingLong(Head::version);
+    return headsOf(dictionary, own.reached())
+        .min(byVersion)
+        .or(() -> headsOf(dictionary, own.reachedWithKin()).max(byVersion))
+        .orElse(catalog.head(dictionary));
+  }
+
+  private Stream<Head> headsOf(long dictionary, List<Reached> records) {
+    return records.stream()
+        .filter(it -> it.dictionary() == dictionary)
+        .map(it -> it.head().toHead())
+        .filter(catalog.lineage(dictionary)::contains);
+  }
+}

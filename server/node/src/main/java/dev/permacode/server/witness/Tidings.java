@@ -1,0 +1,68 @@
+package dev.permacode.server.witness;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.records.WitnessEntry;
+import dev.permacode.records.WitnessEntry.Reached;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a node that hears no leader can learn from the witness. It can't tell a cut from an outage,
+ * in which pinned reads go on, but the witness shows what others have done without it.
+ */
+public final class Tidings {
+  /** Two pulses of the largest cluster. */
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private final Scheduler scheduler;
+  private volatile Deadline nextPulse;
+  private volatile List<WitnessEntry> entries = List.of();
+
+  Tidings(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.nextPulse = new Deadline(scheduler, Duration.ZERO);
+  }
+
+  void notePulse(NodeRequest.Pulse pulse) {
+    nextPulse =
+        new Deadline(
+            scheduler, pulse.resting() ? NodeRequest.SamePulse.INTERVAL.plus(SILENCE) : SILENCE);
+    entries = List.of();
+  }
+
+  /** Only voters know the name that their cluster has there. Others go by all entries. */
+  void readIfCutOff(WitnessFiles files, long cluster) {
+    if (nextPulse.passed()) {
+      WitnessFiles.Contents all = files.read(cluster, 0);
+      entries =
+          List.copyOf(
+              (all.entries().isEmpty() ? files.readStrangers(all) : all.entries()).values());
+    }
+  }
+
+  /** Whether it has been renamed or dropped since. */
+  public boolean hasLostItsName(DictionarySpec spec) {
+    return entries.stream()
+        .flatMap(
+            entry ->
+                Stream.concat(
+                        entry.dictionaries().stream(),
+                        entry.lost().stream().filter(Reached::isDropped))
+                    .filter(it -> it.dictionary() == spec.id())
+                    .limit(1))
+        .anyMatch(it -> it.isDropped() || it.renames() > spec.formerNames().size());
+  }
+
+  public String nameOf(DictionarySpec spec) {
+    if (hasLostItsName(spec)) {
+      throw PermacodeException.unavailable(
+          "It is cut off from the catalog, and has missed a rename or drop of the dictionary.");
+    }
+    return spec.name();
+  }
+}

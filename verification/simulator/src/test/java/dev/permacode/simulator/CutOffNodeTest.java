@@ -1,0 +1,66 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.strings.Codes;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.testkit.KnownIssue;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A name passes to another dictionary, and a reader reaches only the voter that missed it. */
+class CutOffNodeTest extends OperatedCluster {
+  private final Host stale = scene.host(0);
+
+  CutOffNodeTest() {
+    super(new Scene(1, 3, 3, 1, 1 << 30, true));
+    create("next");
+    create("other");
+    load(IDS, "apple");
+    load("next", "banana");
+    load("other", "cherry");
+    scene.world.runFor(A_WHILE);
+  }
+
+  private void cutOffFromTheOthers(String machine) {
+    for (Host other : cluster.hosts().subList(1, 3)) {
+      cluster.network.cut(machine, other.name());
+      cluster.network.cut(other.name(), machine);
+    }
+  }
+
+  private void swapNamesBehindTheCut() {
+    cutOffFromTheOthers(stale.name());
+    scene.world.runFor(A_WHILE);
+    run(it -> it.rename(IDS, "old"));
+    run(it -> it.rename("next", IDS));
+    Cluster.CLIENT_HOSTS.forEach(this::cutOffFromTheOthers);
+    scene.world.runFor(Duration.ofSeconds(2));
+  }
+
+  private CompletableFuture<String> firstOf(String name) {
+    return scene.finish(
+        scene.new Client(stale.address())
+            .start(it -> it.dictionary(name).at(1).decode(new Codes(new long[] {1})).text(0)));
+  }
+
+  @Test
+  void theWitnessTellsIt() {
+    swapNamesBehindTheCut();
+
+    assertThat(firstOf(IDS)).isCompletedExceptionally();
+    assertThat(firstOf("other")).isCompletedWithValue("cherry");
+  }
+
+  @Test
+  void withoutTheWitnessItCannotKnow() throws Exception {
+    cluster.witness.unmountOn(stale);
+    swapNamesBehindTheCut();
+    CompletableFuture<String> first = firstOf(IDS);
+
+    KnownIssue.expectFailure(
+        "node-that-hears-nothing", () -> assertThat(first).isCompletedExceptionally());
+  }
+}

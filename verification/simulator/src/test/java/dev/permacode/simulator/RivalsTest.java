@@ -1,0 +1,141 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.DictionaryInfo.State;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An original, and a restore of its backup in another cluster on the same witness. */
+class RivalsTest extends OperatedCluster {
+  private final List<Host> originals = cluster.hosts();
+  private final Scene.Client standby = startAt("m", Collections.nCopies(4, Drive.Image.EMPTY));
+
+  RivalsTest() {
+    super(new Scene(1, 3, 3, 1, 1 << 30, true));
+  }
+
+  @BeforeEach
+  void restoreBesideTheOriginal() {
+    create("other");
+    load(IDS, "apple");
+    backUp(IDS);
+    standby.call(
+        it -> {
+          it.init(it.initUnlessKnown().orElseThrow());
+          return true;
+        });
+    scene.world.runFor(A_WHILE);
+    standby.call(it -> restoreBackup(it, IDS));
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  private long loadIntoTheRestore(String value) {
+    return standby.call(it -> load(it, IDS, value));
+  }
+
+  private void failToLoadIntoTheOriginal() {
+    assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "date"))))
+        .isCompletedExceptionally();
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    assertThat(scene.finish(scene.new Client().start(it -> it.dictionary(IDS).at(3))))
+        .isCompletedExceptionally();
+    assertThat(call(it -> it.dictionary(IDS).at(2)).size()).isEqualTo(2);
+  }
+
+  @Test
+  void theOriginalConfirmsNoCodeThatTheRestoreHasGiven() {
+    standby.call(it -> it.resume(IDS, 2));
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+
+    failToLoadIntoTheOriginal();
+
+    assertThat(load("other", "x")).isEqualTo(1);
+    assertThat(loadIntoTheRestore("date")).isEqualTo(4);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 4))).contains("drop it there");
+    call(it -> it.drop(IDS));
+    assertThat(load("other", "y")).isEqualTo(2);
+    assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
+  }
+
+  @Test
+  void norOneThatItIsAboutToGive() {
+    standby.call(it -> it.resume(IDS, 2));
+
+    failToLoadIntoTheOriginal();
+
+    assertThat(load("other", "x")).isEqualTo(1);
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void norOneThatALeaderWroteJustBeforeItDied() {
+    List<String> before = entries();
+    Scene.Client writer = scene.new Client();
+    assertThat(writer.start(it -> it.dictionary(IDS).load(Strings.of(List.of("date", "elder")))))
+        .isNotDone();
+    assertThat(scene.world.runUntil(() -> !before.containsAll(entries()), Scene.LIMIT)).isTrue();
+    originals.forEach(Host::losePower);
+    writer.kill();
+    Map<String, byte[]> late = new TreeMap<>();
+    entries().stream()
+        .filter(it -> !before.contains(it))
+        .forEach(it -> late.put(it, cluster.witness.files().remove(it)));
+    standby.call(it -> it.resume(IDS, 2));
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+
+    cluster.witness.files().putAll(late);
+    originals.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+
+    failToLoadIntoTheOriginal();
+  }
+
+  @Test
+  void theResumeOfTheOriginalStopsTheRestore() {
+    standby.call(it -> it.resume(IDS, 2));
+    failToLoadIntoTheOriginal();
+
+    call(it -> it.resume(IDS, 3));
+
+    assertThat(load(IDS, "date")).isEqualTo(3);
+    assertThat(scene.finish(standby.start(it -> load(it, IDS, "cherry"))))
+        .isCompletedExceptionally();
+  }
+
+  @Test
+  void theOriginalGoesOnAboveARehearsalThatWasDropped() {
+    standby.call(it -> it.resume(IDS, 2));
+    loadIntoTheRestore("cherry");
+    loadIntoTheRestore("elder");
+    failToLoadIntoTheOriginal();
+
+    standby.call(it -> it.drop(IDS));
+
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 3))).contains("up to 4");
+    call(it -> it.resume(IDS, 4));
+    assertThat(load(IDS, "fig")).isEqualTo(5);
+  }
+
+  @Test
+  void aRestoreThatImportsTheLaterCodesStopsNothingUntilItsResume() {
+    standby.call(it -> importPair(it, IDS, "banana", 2));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+    standby.call(it -> importPair(it, IDS, "cherry", 3));
+
+    standby.call(it -> it.resume(IDS));
+
+    assertThat(loadIntoTheRestore("date")).isEqualTo(4);
+    assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("Another cluster"));
+    assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
+  }
+}

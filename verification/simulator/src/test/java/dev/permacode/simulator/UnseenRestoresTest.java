@@ -1,0 +1,103 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.SimWitness;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Nothing that runs or can be read remembers the code of "banana". Each story has a harmless twin
+ * with the same files and requests, which journal/bugs/nothing-remembers-the-lost-codes.md names.
+ */
+class UnseenRestoresTest {
+  private static final class Story extends OperatedCluster {
+    final List<Drive.Image> old;
+    final Map<String, byte[]> oldWitness;
+
+    Story(boolean hasWitness) {
+      super(new Scene(1, 4, 3, 1, 1 << 30, hasWitness));
+      load(IDS, "apple");
+      scene.world.runFor(A_WHILE);
+      old = scene.copyDisks();
+      oldWitness = Map.copyOf(cluster.witness.files());
+      assertThat(load(IDS, "banana")).isEqualTo(2);
+    }
+
+    void expectItsCodeToBeGivenAgain() throws Exception {
+      CompletableFuture<Long> cherry =
+          scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry")));
+      KnownIssue.expectFailure(
+          "nothing-remembers-the-lost-codes",
+          () -> assertThat(cherry.exceptionally(_ -> 0L).resultNow()).isNotEqualTo(2));
+    }
+
+    void startAfresh() {
+      restore(Collections.nCopies(4, Drive.Image.EMPTY));
+      run(it -> it.init(""));
+      scene.world.runFor(A_WHILE);
+      create(IDS);
+      load(IDS, "apple");
+    }
+  }
+
+  @Test
+  void everyDiskGoesBackWithNoWitness() throws Exception {
+    Story story = new Story(false);
+    story.restore(story.old);
+
+    story.expectItsCodeToBeGivenAgain();
+  }
+
+  @Test
+  void theOnlyNodeThatKnowsBetterIsDown() throws Exception {
+    Story story = new Story(false);
+    story.scene.host(3).losePower();
+    List.of(0, 1, 2).forEach(each -> story.scene.host(each).stopWith(story.old.get(each)));
+    story.cluster.hosts().subList(0, 3).forEach(Host::startIfDown);
+
+    story.expectItsCodeToBeGivenAgain();
+  }
+
+  @Test
+  void theWitnessGoesBackToo() throws Exception {
+    Story story = new Story(true);
+    story.cluster.witness.files().clear();
+    story.cluster.witness.files().putAll(story.oldWitness);
+    story.restore(story.old);
+
+    story.expectItsCodeToBeGivenAgain();
+  }
+
+  @Test
+  void theOperatorNamesTooLowACodeWithNoWitness() throws Exception {
+    Story story = new Story(false);
+    story.restore(story.old.stream().map(Drive.Image::copied).toList());
+    story.call(it -> it.resume(Story.IDS, 1));
+
+    story.expectItsCodeToBeGivenAgain();
+  }
+
+  @Test
+  void initIsRunOnEmptiedSeedsWithNoWitness() throws Exception {
+    Story story = new Story(false);
+    story.startAfresh();
+
+    story.expectItsCodeToBeGivenAgain();
+  }
+
+  @Test
+  void orWithAnEmptyFolderInItsPlace() throws Exception {
+    Story story = new Story(true);
+    story.cluster.witness.setHealth(SimWitness.Health.UNMOUNTED);
+    story.startAfresh();
+
+    story.expectItsCodeToBeGivenAgain();
+  }
+}

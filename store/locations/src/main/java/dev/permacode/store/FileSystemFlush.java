@@ -1,12 +1,13 @@
 package dev.permacode.store;
 
+import static dev.permacode.store.CLibrary.call;
+import static dev.permacode.store.CLibrary.function;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.ClosedChannelException;
@@ -46,11 +47,6 @@ final class FileSystemFlush {
     this.opened = opened;
   }
 
-  private static MethodHandle function(String name, FunctionDescriptor type) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type);
-  }
-
   /** The folder is opened now, since only errors that come after that are reported. */
   static @Nullable FileSystemFlush of(Path folder) {
     if (!isTrusted(folder)) {
@@ -83,14 +79,6 @@ final class FileSystemFlush {
     if (!closed) {
       closed = true;
       var _ = call(CLOSE, opened);
-    }
-  }
-
-  private static Object call(MethodHandle function, Object argument) {
-    try {
-      return function.invoke(argument);
-    } catch (Throwable e) {
-      throw new IllegalStateException(e);
     }
   }
 }

@@ -1,12 +1,14 @@
 package dev.permacode.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -55,8 +57,9 @@ final class LocalPermissions {
               file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions));
     }
     try {
-      if (modeIn(audience, file) != safe) {
-        Files.setAttribute(file, MODE, audience.mode() & ~umask() & ~audience.callersUmask());
+      if (modeIn(audience, file, NOFOLLOW_LINKS) != safe) {
+        Files.setAttribute(
+            file, MODE, audience.mode() & ~umask() & ~audience.callersUmask(), NOFOLLOW_LINKS);
       }
     } catch (IOException storeHasNoModes) {
       // The narrower mode stands.
@@ -108,11 +111,11 @@ final class LocalPermissions {
   }
 
   /** Gives the file the audience's group, if that matters and this user may. */
-  private static int modeIn(Audience audience, Path file) {
+  private static int modeIn(Audience audience, Path file, LinkOption... links) {
     int safe = audience.inAnyGroup().mode();
     try {
       if (audience.mode() != safe) {
-        Files.setAttribute(file, GROUP, audience.group());
+        Files.setAttribute(file, GROUP, audience.group(), links);
         return (int) Files.getAttribute(file, GROUP) == audience.group() ? audience.mode() : safe;
       }
     } catch (IOException notAMember) {

@@ -3,6 +3,7 @@ package dev.permacode.pipeline.worker;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
+import dev.permacode.store.Linkless;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
@@ -49,7 +50,7 @@ final class Guard {
       if (location instanceof LocalFile && (text + "/").contains("/../")) {
         location = location.aliases().getFirst();
       }
-      Location real = toUse(location, false);
+      Location real = judged(location, false);
       if (!real.equals(location)) {
         passed.addAll(realFoldersOf(location));
       }
@@ -89,7 +90,7 @@ final class Guard {
       } else if (!Roots.whatIsKeptIn(real, true).equals(Roots.A_BACKUP)) {
         throw refusal(real, "the worker sees no backup there");
       }
-      return real;
+      return Linkless.of(real);
     } catch (IOException e) {
       throw invalid(e);
     }
@@ -104,7 +105,7 @@ final class Guard {
   Location toList(Location location) throws IOException {
     Location real = location.real();
     return isAboveARoot(real) || (real instanceof LocalFile && real.status() == null)
-        ? real
+        ? Linkless.of(real)
         : toRead(location);
   }
 
@@ -115,18 +116,18 @@ final class Guard {
         record.find()
             && location.real().equals(location)
             && isAboveARoot(Locations.of(location.toString().substring(0, record.start() + 1)));
-    return isRecordAbove ? location : toUse(location, false);
+    return isRecordAbove ? Linkless.of(location) : toUse(location, false);
   }
 
   /** What is created, replaced or deleted is the entry itself, even if it is a link. */
   Location toChange(Location location) throws IOException {
-    Location real = toUse(location, true);
+    Location real = judged(location, true);
     Location entry =
         Objects.requireNonNullElse(location.parent(), location).real().resolve(location.name());
     if (!entry.equals(real)) {
       check(location, entry, true);
     }
-    return entry;
+    return Linkless.of(entry);
   }
 
   private boolean isAboveARoot(Location real) {
@@ -141,6 +142,10 @@ final class Guard {
 
   /** The real location, which is the one that was judged. */
   Location toUse(Location location, boolean toWrite) throws IOException {
+    return Linkless.of(judged(location, toWrite));
+  }
+
+  private Location judged(Location location, boolean toWrite) throws IOException {
     Location real = location.real();
     check(location, real, toWrite);
     return real;

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,5 +118,48 @@ final class GuardTest {
             PosixFilePermissions.toString(
                 Files.getPosixFilePermissions(folder.resolve("lake/out/a"))))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void aLinkThatComesBetweenTheCheckAndTheUseIsNotFollowed() throws Exception {
+    Location file = new LocalFile(write("lake/hour/ids.txt"));
+    Path secret = write("outside/ids.txt");
+    write("safe/ours/permacode-backup");
+    Guard guard = guard("lake", Limits.NONE, 0);
+    Location hour = new LocalFile(folder.resolve("lake/hour"));
+    Location toRead = guard.toRead(file);
+    Location toReadAlone = guard.toRead(new LocalFile(write("lake/alone.txt")));
+    Location toList = guard.toList(hour);
+    Location toShut = guard.toUse(hour, true);
+    Location toChange = guard.toChange(file);
+    Location toCreate = guard.toChange(hour.resolve("new/file"));
+    Location draft = guard.toChange(new LocalFile(write("lake/draft")));
+    Location backup = guard.locateBackup(folder + "/safe/ours");
+
+    swapForLink("lake/hour", secret.getParent());
+    swapForLink("safe/ours", secret.getParent());
+    swapForLink("lake/alone.txt", secret);
+
+    assertThat(
+            List.<ThrowingCallable>of(
+                toRead::open,
+                toReadAlone::open,
+                toList::names,
+                () -> toList.list(""),
+                () -> toShut.restrictTo(Audience.OWNER),
+                toShut::isSafeToShare,
+                backup.resolve("ids.txt")::open,
+                () -> toCreate.create(Audience.EVERYONE, new byte[1]),
+                () -> toCreate.makeLikeParent(Audience.EVERYONE),
+                () -> toChange.draft(toCreate, Audience.EVERYONE, false, out -> out.write(1)),
+                () -> toChange.publish(draft),
+                toChange::delete))
+        .allSatisfy(use -> assertThatThrownBy(use).isInstanceOf(IOException.class));
+    assertThat(secret.getParent().toFile().list()).containsExactly("ids.txt");
+  }
+
+  private void swapForLink(String name, Path target) throws IOException {
+    Files.move(folder.resolve(name), folder.resolve(name + ".old"));
+    Files.createSymbolicLink(folder.resolve(name), target);
   }
 }

@@ -76,9 +76,10 @@ final class BackupsTest extends Workbench {
       run("resume").succeeded();
       loadDay("monday", "bob", "cy", secret);
       run("backup", "--to", "b").succeeded();
-      assertThat(bytesOf("b")).contains(secret);
+      List<String> withTheSecret = filesIn("b").stream().filter(it -> it.startsWith("0")).toList();
       run("erase", write("gone.txt", List.of(secret)), "--confirm", dictionary).succeeded();
       run("backup", "--to", "b").succeeded();
+      assertThat(filesIn("b")).doesNotContainAnyElementsOf(withTheSecret);
       assertThat(bytesOf("b")).doesNotContain(secret);
       loadDay("tuesday", "cy", "dee", "eve");
     }

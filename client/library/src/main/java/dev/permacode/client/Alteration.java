@@ -1,6 +1,7 @@
 package dev.permacode.client;
 
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.client.values.ValueReader;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.protocol.CatalogRequest;
@@ -37,7 +38,15 @@ final class Alteration {
         changed.kind() == old.rule().kind()
             ? changed.withForms(old.rule().forms(), old.rule().strays())
             : changed;
-    Rule rule = wanted.isSetLike(old.rule()) ? old.rule() : wanted.withId(next);
+    boolean locksStrays =
+        shardMap
+                .context
+                .ask(new CatalogRequest.Describe("", Long.MAX_VALUE, shardMap.spec.id()))
+                .level()
+            >= 5;
+    boolean lacksLocks =
+        locksStrays && old.rule().strays().length > 0 && old.rule().lockedStrays().isEmpty();
+    Rule rule = wanted.isSetLike(old.rule()) && !lacksLocks ? old.rule() : wanted.withId(next);
     boolean audits = rule.kind() != old.rule().kind() && rule.kind() != ValueKind.BYTES;
     // The audit can't read erased ids, but their loads have recorded how they were spelled.
     List<Form> recorded = old.spellings().onlyForm(rule.kind()).stream().toList();
@@ -60,6 +69,9 @@ final class Alteration {
               && recorded.stream().anyMatch(fitted.forms()::contains);
       if (audit.endOfErased() > 0 && !findsErased) {
         throw CatalogRequest.Alter.wouldMissErasedIds(shardMap.spec.name(), rule.kind());
+      }
+      if (locksStrays) {
+        fitted = new ValueReader(fitted, opened.lookups, now.lineage()).withLockedStrays();
       }
       now =
           opened.ask(

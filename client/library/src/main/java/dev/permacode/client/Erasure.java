@@ -1,5 +1,6 @@
 package dev.permacode.client;
 
+import dev.permacode.client.read.LastErasure;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
@@ -64,7 +65,7 @@ public final class Erasure {
     return count;
   }
 
-  /** Returns once no node that can be reached decodes the strings, and names the others. */
+  /** Returns once the strings no longer decode, and names the nodes that it could not reach. */
   public List<Address> awaitHidden() {
     return await(false);
   }
@@ -84,10 +85,14 @@ public final class Erasure {
     }
     try {
       Map<Integer, Address> unreached = new ConcurrentSkipListMap<>();
+      Deadline readersKnow = new Deadline(shardMap.context.scheduler(), LastErasure.TRUSTED_FOR);
       awaitAll(unreached, gone);
       if (gone) {
         // A node that was done early may since have copied from one that was not.
         awaitAll(unreached, true);
+      }
+      if (!unreached.isEmpty()) {
+        shardMap.context.scheduler().sleep(readersKnow.left());
       }
       return List.copyOf(unreached.values());
     } catch (PermacodeException e) {

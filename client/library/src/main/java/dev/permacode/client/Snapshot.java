@@ -190,16 +190,30 @@ public final class Snapshot {
       return Optional.empty();
     }
     AtomicReference<Spellings> all = new AtomicReference<>(Spellings.NONE);
-    readFrom(
-        known,
-        (codes, values) -> {
-          List<Spelling> found = new ArrayList<>();
-          new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
-          all.updateAndGet(soFar -> soFar.plus(found));
-        });
+    long endOfErased =
+        readFrom(
+            known,
+            (codes, values) -> {
+              List<Spelling> found = new ArrayList<>();
+              new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
+              all.updateAndGet(soFar -> soFar.plus(found));
+            });
     Spellings held = before.spellings().plus(all.get().all()).withScanned(count());
+    if (endOfErased > before.surveyed()) {
+      held = held.plus(spellingsOfErased(endOfErased).all());
+    }
     state = new RuleState(before.rule(), before.revision(), held, count());
     return Optional.of(new CatalogRequest.Survey(shardMap.spec.id(), head, known, held));
+  }
+
+  /** An erasure since this snapshot was taken may have had them surveyed. */
+  private Spellings spellingsOfErased(long endOfErased) {
+    RuleState now =
+        shardMap
+            .context
+            .ask(new CatalogRequest.ListVersions(shardMap.spec.id(), version(), version(), ""))
+            .values();
+    return now.surveyed() >= endOfErased ? now.spellings() : Spellings.OF_ERASED_UNREAD;
   }
 
   /**
@@ -446,17 +460,23 @@ public final class Snapshot {
                 .formatted(stray, shardMap.spec.name()));
       }
     }
-    if (!rule().kindGiven() && state.surveyed() < count()) {
-      // It is the last chance to learn how they are spelled, which a later alter must know.
-      survey().ifPresent(shardMap.context::ask);
-    } else if (rule().kind() == ValueKind.BYTES && state.surveyed() < count()) {
-      Spellings found = ErasedSpellings.of(this, new Codes(distinct));
-      if (!found.all().isEmpty()) {
-        shardMap.context.ask(
-            new CatalogRequest.Survey(shardMap.spec.id(), head, Long.MAX_VALUE, found));
-      }
+    if (rule().kind() == ValueKind.BYTES && state.surveyed() < count()) {
+      surveyBeforeErasing();
     }
     return Erasure.commit(shardMap, lookups.toErase(lineage, distinct));
+  }
+
+  /** It is the last chance to learn their spellings. The next survey notices if it was missed. */
+  private void surveyBeforeErasing() {
+    try {
+      survey().ifPresent(shardMap.context::ask);
+    } catch (PermacodeException failure) {
+      // An admin who may not decode may still erase, as may one who has lost other strings.
+      if (failure.kind() != PermacodeException.Kind.DAMAGED
+          && failure.kind() != PermacodeException.Kind.UNAVAILABLE) {
+        failure.rethrowUnless(PermacodeException.Kind.DENIED);
+      }
+    }
   }
 
   /** For batches whose strings may be too long to hold at once. */

@@ -45,6 +45,10 @@ public record RowTally(
   /** The first value with a spelling. One that is excused is recorded, but raises no suspicion. */
   public record Sighting(
       @Tag(1) Spelling spelling, @Tag(2) boolean excused, @Tag(3) Example example) {
+    Sighting sealed() {
+      return new Sighting(spelling.sealed(), excused, example);
+    }
+
     private Sighting mergedWith(List<Spelling> censuses, Map<Integer, Spelling> byVariety) {
       return new Sighting(
           byVariety.computeIfAbsent(spelling.size(), variety -> Census.merged(spelling, censuses)),

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param nulls texts that stand for a null, in any spelling that the kind reads
  * @param maxInvalid the share of a load's rows that may be neither null nor of the kind
  * @param maxNew the most strings that one load may add
+ * @param lockedStrays the strays as {@link LockedIds}, or none if format 4 found them
  */
 public record Rule(
     @Tag(1) long id,
@@ -28,7 +29,8 @@ public record Rule(
     @Tag(5) long[] strays,
     @Tag(6) List<String> nulls,
     @Tag(7) Fraction maxInvalid,
-    @Tag(8) long maxNew)
+    @Tag(8) long maxNew,
+    @Tag(Tag.SKIPPABLE) List<String> lockedStrays)
     implements Serializable {
   public static final long NO_LIMIT = Long.MAX_VALUE;
   public static final Rule DEFAULT =
@@ -50,21 +52,46 @@ public record Rule(
     }
   }
 
+  public Rule(
+      long id,
+      ValueKind kind,
+      boolean kindGiven,
+      List<Form> forms,
+      long[] strays,
+      List<String> nulls,
+      Fraction maxInvalid,
+      long maxNew) {
+    this(id, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, List.of());
+  }
+
+  public Rule withLockedStrays(List<String> value) {
+    return new Rule(id, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, value);
+  }
+
   public Rule withId(long value) {
-    return new Rule(value, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew);
+    return new Rule(value, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, lockedStrays);
   }
 
   public Rule withKind(ValueKind value) {
-    Rule given = new Rule(id, value, true, forms, strays, nulls, maxInvalid, maxNew);
+    Rule given = new Rule(id, value, true, forms, strays, nulls, maxInvalid, maxNew, lockedStrays);
     return value == kind ? given : given.withForms(List.of(), new long[0]);
   }
 
   public Rule withForms(List<Form> held, long[] codes) {
-    return new Rule(id, kind, kindGiven, held, codes, nulls, maxInvalid, maxNew);
+    return new Rule(
+        id,
+        kind,
+        kindGiven,
+        held,
+        codes,
+        nulls,
+        maxInvalid,
+        maxNew,
+        Arrays.equals(codes, strays) ? lockedStrays : List.of());
   }
 
   public Rule withNulls(List<String> value) {
-    return new Rule(id, kind, kindGiven, forms, strays, value, maxInvalid, maxNew);
+    return new Rule(id, kind, kindGiven, forms, strays, value, maxInvalid, maxNew, lockedStrays);
   }
 
   public Rule withMoreNulls(List<String> more) {
@@ -72,11 +99,11 @@ public record Rule(
   }
 
   public Rule withMaxInvalid(Fraction value) {
-    return new Rule(id, kind, kindGiven, forms, strays, nulls, value, maxNew);
+    return new Rule(id, kind, kindGiven, forms, strays, nulls, value, maxNew, lockedStrays);
   }
 
   public Rule withMaxNew(long value) {
-    return new Rule(id, kind, kindGiven, forms, strays, nulls, maxInvalid, value);
+    return new Rule(id, kind, kindGiven, forms, strays, nulls, maxInvalid, value, lockedStrays);
   }
 
   /** Whether they agree in all that a user sets. */

@@ -51,15 +51,17 @@ public final class Ruling {
     this.canBeGiven = canBeGiven;
     this.name = name;
     this.rule = rule;
-    this.held = held.withoutRare(held.scanned());
+    Spellings sealed = held.sealed();
+    this.held = sealed.withoutRare(held.scanned());
     this.added = added;
     this.tally = tally;
-    Spellings both = held.plus(tally.spellings());
+    Spellings both = held.plus(tally.spellings()).sealed();
     this.all = tally.isScanned() ? both.withoutRare(held.scanned() + added) : both;
     this.suspects =
         tally.sightings().stream()
+            .map(Sighting::sealed)
             .filter(each -> !each.excused() && isOpen(rule, each.spelling()))
-            .filter(each -> !held.all().contains(each.spelling()))
+            .filter(each -> !sealed.all().contains(each.spelling()))
             // One of too many domains or prefixes is never held, and has no rival.
             .filter(each -> both.all().contains(each.spelling()))
             .toList();
@@ -126,7 +128,20 @@ public final class Ruling {
                         ? "To let every id keep its code in any spelling, "
                             + run("--as " + other.kind())
                             + "."
-                        : "Give the ids in the spelling that is held, without --as."));
+                        : "Give the ids in the spelling that is held, without --as."))
+        .or(this::erasedUnread);
+  }
+
+  private Optional<String> erasedUnread() {
+    return tally.readAs().isEmpty()
+            || !held.all().contains(Spelling.ERASED_UNREAD)
+            || tally.sightings().stream().allMatch(Sighting::excused)
+        ? Optional.empty()
+        : say(
+            "Values were erased from '%s' before their spelling was recorded, so --as %s could miss"
+                + " one or give it a second code. Give the ids in the spelling that is held, without"
+                + " --as. If every erased id was spelled as --as would write it, add --exact.",
+            name, tally.readAs().get(0));
   }
 
   private Optional<String> invalidRows() {
@@ -278,7 +293,7 @@ public final class Ruling {
             "%s is %s, and one id could get two codes. %s. %s If each spelling is an id of its"
                 + " own, %s.",
             theValue(suspects.get(i).example()),
-            spelling,
+            spelling.readableBy(tally.spellings()),
             whoHas(rival.get()),
             all.all().contains(Spelling.UNREAD_PADDING)
                     || spelling.kind() == ValueKind.BYTES
@@ -297,11 +312,13 @@ public final class Ruling {
   }
 
   private String whoHas(Spelling spelling) {
+    Spelling shown = spelling.readableBy(tally.spellings());
     return tally.sightings().stream()
+        .map(Sighting::sealed)
         .filter(each -> each.spelling().equals(spelling) && !held.all().contains(spelling))
         .findFirst()
-        .map(each -> "The input has %s (%s)".formatted(spelling, each.example().place()))
-        .orElse("'%s' holds %s".formatted(name, spelling));
+        .map(each -> "The input has %s (%s)".formatted(shown, each.example().place()))
+        .orElse("'%s' holds %s".formatted(name, shown));
   }
 
   private static String theValue(Example example) {

@@ -1,6 +1,7 @@
 package dev.permacode.core.values;
 
 import dev.permacode.core.wire.Tag;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -21,6 +22,9 @@ public record Spelling(
 
   /** Of an id whose padding is invisible or inside quotes, so that no kind reads it. */
   static final Spelling UNREAD_PADDING = new Spelling(Family.TEXT, Style.MANY, 88, "");
+
+  /** Of a value that was erased before its spelling was recorded, and so may have had any. */
+  static final Spelling ERASED_UNREAD = new Spelling(Family.TEXT, Style.MANY, 87, "");
 
   /** Every value has it. Its size rises when the scan learns new spellings. */
   static final Spelling SCAN_EDITION = new Spelling(Family.TEXT, Style.MANY, 5, "");
@@ -217,6 +221,32 @@ public record Spelling(
   /** Whether it is kept only while there are few prefixes. */
   boolean needsFewPrefixes() {
     return followsPrefix() || (family == Family.TEXT && isDetail() && size > 0);
+  }
+
+  /** Whether its text is a part of some value, or the {@link SealedText} of one. */
+  boolean quotesAValue() {
+    return !text.isEmpty() && (style == Style.PREFIX || followsPrefix() || isOfADomain());
+  }
+
+  boolean isSealed() {
+    return quotesAValue() && SealedText.isOne(text);
+  }
+
+  /** It has the same rivals among sealed spellings as this has among others. */
+  Spelling sealed() {
+    return quotesAValue() && !isSealed() ? withText(SealedText.of(text)) : this;
+  }
+
+  /** For a message. One of the others may have its text, in some case. */
+  Spelling readableBy(List<Spelling> others) {
+    return isSealed()
+        ? withText(
+            SealedText.open(text, others.stream().map(Spelling::text).toList()).orElse("..."))
+        : this;
+  }
+
+  private Spelling withText(String other) {
+    return new Spelling(family, style, size, other);
   }
 
   boolean isOfZerosInHex() {

@@ -16,11 +16,16 @@ import java.util.stream.Stream;
  */
 public record Spellings(@Tag(1) List<Spelling> all) {
   public static final Spellings NONE = new Spellings(List.of());
+  public static final Spellings OF_ERASED_UNREAD = new Spellings(List.of(Spelling.ERASED_UNREAD));
 
   /** Of mixed lengths: about as many as show every level of one. */
   private static final int FEWEST_RAW_IDS = 6;
 
   public Spellings {
+    // Otherwise one prefix could count twice, and miss its rival.
+    if (all.stream().anyMatch(Spelling::isSealed)) {
+      all = all.stream().map(Spelling::sealed).toList();
+    }
     long scanned = scanned(all);
     List<Spelling> censuses = all.stream().filter(Census::isOne).toList();
     all =
@@ -46,6 +51,11 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     return spellings.contains(Spelling.MANY_DOMAINS)
         || spellings.stream().filter(Spelling::isOfADomain).distinct().count()
             > Spelling.MOST_DOMAINS;
+  }
+
+  /** With no readable part of any value. */
+  public Spellings sealed() {
+    return new Spellings(all.stream().map(Spelling::sealed).toList());
   }
 
   public Spellings plus(List<Spelling> more) {
@@ -124,7 +134,8 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     }
     Form form =
         new Form("", after, digits, own.stream().anyMatch(each -> each.style() == Style.UPPER), 0);
-    return own.stream().allMatch(each -> each.isWrittenBy(form))
+    return !all.contains(Spelling.ERASED_UNREAD)
+            && own.stream().allMatch(each -> each.isWrittenBy(form))
         ? Optional.of(form)
         : Optional.empty();
   }

@@ -180,7 +180,7 @@ final class BackupFolder {
         access(
             () -> {
               try (SeekableByteChannel in = own(part).open()) {
-                return read(in, offset, block.length());
+                return BlockKeys.apply(block.key(), read(in, offset, block.length()));
               }
             });
     if (bytes.length < block.length()
@@ -207,10 +207,15 @@ final class BackupFolder {
     access(() -> folder.resolve(LABEL).create(READERS, new byte[0]));
   }
 
-  /** Other processes may have written the parts. */
-  void requireWritten(List<BackupManifest.Part> parts) {
+  /**
+   * Other processes may have written the parts. Their keys may follow only if any run that
+   * overtakes this one will find them, and delete them.
+   */
+  void requireWritten(int run, List<BackupManifest.Part> parts) {
     BackupFolder now = new BackupFolder(folder);
-    if (!parts.stream().allMatch(part -> now.names.contains(part.name()))) {
+    if (now.lastRun() >= run && !parts.isEmpty()) {
+      throw overtaken();
+    } else if (!parts.stream().allMatch(part -> now.names.contains(part.name()))) {
       throw PermacodeException.unavailable(
           folder
               + " lacks files that were just written. Any workers must see the same folder as the command, and no other backup may write to it.");

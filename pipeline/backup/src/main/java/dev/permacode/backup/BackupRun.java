@@ -33,8 +33,7 @@ public final class BackupRun {
 
   private record Records(RuleRecord rules, List<VersionRecord> versions) {
     boolean hasOtherRules(BackupManifest last) {
-      return !Arrays.equals(
-          Frame.encode(RuleRecord.class, rules), Frame.encode(RuleRecord.class, last.rules()));
+      return !Arrays.equals(rules.frame(), last.rules().frame());
     }
   }
 
@@ -152,7 +151,7 @@ public final class BackupRun {
             .flatMap(it -> it.blocks().stream())
             .mapToLong(BackupManifest.Block::length)
             .sum();
-    folder.requireWritten(parts);
+    folder.requireWritten(run, parts);
     long partsDigest =
         last.map(BackupManifest::partsDigest).orElse(0L)
             + BackupFolder.digestOf(parts.stream().map(BackupManifest.Part::name).toList());

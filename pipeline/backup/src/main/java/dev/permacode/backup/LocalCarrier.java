@@ -200,18 +200,25 @@ public final class LocalCarrier implements Carrier {
 
     void add(int shard, byte[] block) {
       int count = PackedBlock.countOf(block);
-      index.add(
-          new BackupManifest.Block(
-              shard, count, block.length, Bytes.checksum(block, 0, block.length)));
-      blocks.add(block);
-      bytes += block.length;
+      // Until it is upgraded, the cluster can go back to a release that knows no keys.
+      String key = shardMap.topology().level() < 5 ? "" : BlockKeys.next(context.scheduler());
       copied.accept(count);
+      add(
+          new BackupManifest.Block(
+              shard, count, block.length, Bytes.checksum(block, 0, block.length), key),
+          BlockKeys.apply(key, block));
+    }
+
+    private void add(BackupManifest.Block entry, byte[] stored) {
+      index.add(entry);
+      blocks.add(stored);
+      bytes += stored.length;
       finishPartOver(PART_BYTES);
     }
 
     void giveRestTo(PartWriter other) {
       for (int i = 0; i < blocks.size(); i++) {
-        other.add(index.get(i).shard(), blocks.get(i));
+        other.add(index.get(i), blocks.get(i));
       }
     }
 

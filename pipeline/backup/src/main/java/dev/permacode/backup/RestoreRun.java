@@ -12,7 +12,6 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Frame;
-import dev.permacode.records.RuleRecord;
 import dev.permacode.records.VersionRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,7 +80,7 @@ public final class RestoreRun {
     long id =
         (context.scheduler().randomLong() & ~ERASURE_BITS) | (backup.laterErasures & ERASURE_BITS);
     DictionarySpec spec = backup.spec.restoredAs(id, name, replicas);
-    byte[] rules = Frame.encode(RuleRecord.class, backup.rules);
+    byte[] rules = backup.rules.frame();
     Topology topology = context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules));
     ShardMap shardMap = new ShardMap(context, topology);
     if (backup.laterErasures != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {

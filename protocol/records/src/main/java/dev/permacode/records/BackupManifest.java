@@ -58,6 +58,16 @@ public record BackupManifest(
    */
   public record Part(@Tag(1) String name, @Tag(value = 2, anyLength = true) List<Block> blocks) {}
 
+  /**
+   * One packed block.
+   *
+   * @param checksum of its bytes before they were encrypted
+   * @param key in hex, or empty if it is not encrypted. No other file has it.
+   */
   public record Block(
-      @Tag(1) int shard, @Tag(2) int count, @Tag(3) int length, @Tag(4) int checksum) {}
+      @Tag(1) int shard,
+      @Tag(2) int count,
+      @Tag(3) int length,
+      @Tag(4) int checksum,
+      @Tag(value = 5, since = 5) String key) {}
 }

@@ -1,8 +1,11 @@
 package dev.permacode.records;
 
+import dev.permacode.core.values.Spellings;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * A dictionary's rules for values, oldest first, and the spellings of its first {@code surveyed}
@@ -21,6 +24,24 @@ public record RuleRecord(
     @Tag(6) long mostlyKnownLoads,
     @Tag(600) Optional<StoredAlteredRule> restored) {
 
+  public RuleRecord withSpellings(UnaryOperator<Spellings> change) {
+    Spellings changed =
+        change.apply(new Spellings(spellings.stream().map(StoredSpelling::toSpelling).toList()));
+    return new RuleRecord(
+        terms,
+        revision,
+        StoredSpelling.of(changed.all()),
+        surveyed,
+        number,
+        mostlyKnownLoads,
+        restored);
+  }
+
   /** A rule, and the version after which it came into force. */
   public record Term(@Tag(1) long after, @Tag(2) StoredRule rule) {}
+
+  /** It has parts of a later format only if its cluster is at that level. */
+  public byte[] frame() {
+    return Frame.encode(RuleRecord.class, this, FormatLevel.newest());
+  }
 }

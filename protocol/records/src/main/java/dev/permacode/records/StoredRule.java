@@ -15,7 +15,8 @@ public record StoredRule(
     @Tag(5) long[] strays,
     @Tag(6) List<String> nulls,
     @Tag(7) long maxInvalidBillionths,
-    @Tag(8) long maxNew) {
+    @Tag(8) long maxNew,
+    @Tag(value = 9, since = 5) List<String> lockedStrays) {
 
   public record StoredForm(
       @Tag(1) String before,
@@ -35,7 +36,8 @@ public record StoredRule(
         rule.strays(),
         rule.nulls(),
         rule.maxInvalid().billionths(),
-        rule.maxNew());
+        rule.maxNew(),
+        rule.lockedStrays());
   }
 
   public Rule toRule() {
@@ -49,6 +51,7 @@ public record StoredRule(
         strays,
         nulls,
         new Fraction(maxInvalidBillionths),
-        maxNew);
+        maxNew,
+        lockedStrays);
   }
 }

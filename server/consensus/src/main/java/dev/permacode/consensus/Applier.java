@@ -29,6 +29,7 @@ final class Applier {
   private final StateMachine machine;
   private byte @Nullable [] emptyState;
   private long bytesSinceSnapshot;
+  private boolean purgeWanted;
   private Deadline snapshotPause;
 
   /** The last snapshot that it took, until the archive has been rid of all other files. */
@@ -218,6 +219,7 @@ final class Applier {
     }
     byte[] result = entry.command().length == 0 ? NO_RESULT : machine.apply(entry.command());
     bytesSinceSnapshot += entry.bytes();
+    purgeWanted |= machine.wantsLogPurged();
     voter.change(
         () -> {
           applied = new Position(entry.term(), index);
@@ -230,6 +232,7 @@ final class Applier {
     long entries = applied.index() - log.snapshot().at().index();
     return entries >= 0
         && (snapshotWanted
+            || purgeWanted
             || entries >= voter.setup.snapshotEveryEntries()
             || bytesSinceSnapshot >= bytesBetweenSnapshots())
         && snapshotPause.passed();
@@ -260,9 +263,10 @@ final class Applier {
           () -> {
             snapshotWanted = false;
             if (!needsRestore()) {
-              log.compact(snapshot, voter.setup.snapshotEveryEntries() / 16);
+              log.compact(snapshot, purgeWanted ? 0 : voter.setup.snapshotEveryEntries() / 16);
             }
           });
+      purgeWanted = false;
     } catch (PermacodeException e) {
       // The log only grows meanwhile. If it was the state that failed, the next step sees that.
       LOG.log(Level.WARNING, "The catalog's snapshot could not be written. " + e.getMessage());

@@ -44,6 +44,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Asked after each command: whether that and all before it should now leave the disk. */
+  default boolean wantsLogPurged() {
+    return false;
+  }
+
   /** Whether it can no longer read part of its state. The log then restores it and replays. */
   default boolean isDamaged() {
     return false;

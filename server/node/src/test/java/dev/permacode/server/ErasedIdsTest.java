@@ -102,6 +102,36 @@ class ErasedIdsTest {
         .hasMessageContaining("leading zeros");
   }
 
+  /** As 0.5.0 erased, and as an admin does who may not decode. */
+  @ParameterizedTest
+  @CsvSource({"00042", "42"})
+  void aRunsOwnKindIsRefusedIfAnIdWasErasedUnread(String cell) {
+    Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "00042", "12345");
+    Codes code = ids.latest().encode(of("00042"));
+    Head head =
+        client.context().ask(new CatalogRequest.Latest(ids.id(), false, 0, "")).lineage().head();
+    client.context().ask(new CatalogRequest.Erase(ids.id(), head, new int[1], code.array(), ""));
+
+    LoadOptions asInteger =
+        LoadOptions.defaults().withReading(Reading.DEFAULT.withKind(ValueKind.INTEGER));
+    assertThatThrownBy(() -> ids.load(asInteger, of(cell))).hasMessageContaining("erased");
+    assertThat(ids.load(of("00042")).codes().array()).isEqualTo(code.array());
+    ids.load(asInteger.withReading(Reading.EXACT.withKind(ValueKind.INTEGER)), of("7"));
+  }
+
+  @Test
+  void anErasureOfIdsInTheStandardSpellingLeavesARunItsOwnKind() {
+    Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "42", "12345");
+    Snapshot before = ids.latest();
+    Codes code = erase(ids.latest(), "42");
+    Reading integers = Reading.DEFAULT.withKind(ValueKind.INTEGER);
+
+    before.reading(integers);
+
+    assertThat(ids.load(LoadOptions.defaults().withReading(integers), of("042")).codes().array())
+        .isEqualTo(code.array());
+  }
+
   @Test
   void aSurveyAfterTheErasureProvesNothing() {
     Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "42", "12345");

@@ -425,11 +425,11 @@ class BackupTest extends ScriptedCluster {
   @Test
   void aRestoreFromBeforeAnErasureRefusesAKindThatWouldMissTheErasedId() {
     call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.BYTES)));
-    load(IDS, "00042");
+    load(IDS, "+42");
     long before = call(it -> it.dictionary(IDS).latest().version());
     call(
         it -> {
-          eraseAndBackUp(it, "00042");
+          eraseAndBackUp(it, "+42");
           return it.drop(IDS);
         });
     call(it -> restoreAs(it, IDS, OptionalLong.of(before)));

@@ -248,4 +248,37 @@ class ImportAndEraseTest {
     reads.removeIf(read -> scene.finish(read).isCompletedExceptionally() && isCutOff);
     assertThat(reads).allMatch(read -> read.join().isNull(0));
   }
+
+  @ParameterizedTest
+  @CsvSource({"3,false", "3,true", "1,false", "1,true"})
+  void aNodeThatIsCutOffFromAnErasureDecodesNothingForAReaderWhoIsNot(
+      int voters, boolean isPaused) {
+    Scene wide = new Scene(1, 3, voters, 16, 1 << 30);
+    Scene.Client reader = wide.new Client();
+    Dictionary ids = reader.open();
+    Strings people = Strings.of(LongStream.range(0, 200).mapToObj(row -> "id-" + row).toList());
+    Codes codes = reader.call(_ -> ids.load(people)).codes();
+    Snapshot old = reader.call(_ -> ids.latest());
+    wide.world.runFor(Duration.ofSeconds(6));
+    reader.call(_ -> old.decode(codes));
+    Host absent = wide.host(2);
+    for (Host other : List.of(wide.host(0), wide.host(1))) {
+      wide.cluster.network.swallow(absent.name(), other.name());
+      wide.cluster.network.swallow(other.name(), absent.name());
+    }
+    Cluster.CLIENT_HOSTS.forEach(client -> wide.cluster.network.cut(client, absent.name()));
+    if (isPaused) {
+      absent.process().pause();
+    }
+    List<Address> unreached =
+        wide.new Client()
+            .call(it -> it.dictionary(Cluster.DICTIONARY).latest().erase(codes).awaitHidden());
+    assertThat(unreached).containsExactly(absent.address());
+
+    wide.cluster.network.mendAll();
+
+    absent.process().resume();
+
+    assertThat(reader.call(_ -> old.decode(codes)).nullCount()).isEqualTo(codes.count());
+  }
 }

@@ -33,6 +33,7 @@ public final class Lookups {
   private final Router router;
   private final CodeMap codeMap;
   private final ImportedCodes imported;
+  private final LastErasure lastErasure;
 
   /** From the last answer, so that the next one's list need not grow. */
   private volatile int usualStringBytes;
@@ -40,6 +41,7 @@ public final class Lookups {
   public Lookups(ShardMap shardMap, Router router, PageCache pages) {
     this.shardMap = shardMap;
     this.router = router;
+    this.lastErasure = new LastErasure(shardMap);
     this.codeMap = new CodeMap(shardMap, pages);
     this.imported = new ImportedCodes(shardMap, router, codeMap);
   }
@@ -205,11 +207,12 @@ public final class Lookups {
     Strings found =
         new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
     int[] indexOfRank = new int[ranks];
+    long erasure = ranks == 0 ? 0 : lastErasure.get();
     router.deliver(
         codeMap.stretches(version, distinct, ranks),
         some -> {
           allowance.check(found.totalBytes());
-          return decoding(version.head(), some, distinct, found, indexOfRank);
+          return decoding(version.head(), erasure, some, distinct, found, indexOfRank);
         });
     usualStringBytes = found.totalBytes() / Math.max(1, ranks) + 1;
     int[] indexOfCode =
@@ -330,14 +333,19 @@ public final class Lookups {
   }
 
   private Router.Shipment<Stretch> decoding(
-      Head version, List<Stretch> stretches, long[] distinct, Strings found, int[] indexOfRank) {
+      Head version,
+      long erasure,
+      List<Stretch> stretches,
+      long[] distinct,
+      Strings found,
+      int[] indexOfRank) {
     int[] shards = new int[stretches.size()];
     int[] counts = new int[shards.length];
     Arrays.setAll(shards, i -> stretches.get(i).shard());
     Arrays.setAll(counts, i -> stretches.get(i).count());
     byte[] codes = PackedCodes.pack(Stretch.members(stretches, distinct));
     return new Router.Shipment<>(
-        new NodeRequest.Decode(shardMap.spec.id(), version, shards, counts, codes),
+        new NodeRequest.Decode(shardMap.spec.id(), version, shards, counts, codes, erasure),
         (blocks, route) -> {
           int first = found.count();
           blocks.forEach(block -> PackedBlock.unpack(block, found));

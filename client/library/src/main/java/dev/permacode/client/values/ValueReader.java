@@ -11,9 +11,7 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -31,10 +29,8 @@ public final class ValueReader {
   private final Lookups lookups;
   private final Lineage version;
 
-  /** By their standard text. They are fetched when first needed. */
-  private volatile @Nullable Map<String, String> strays;
-
-  private volatile boolean hasRawStrays;
+  /** They are fetched when first needed. */
+  private volatile @Nullable Strays strays;
 
   public ValueReader(Rule rule, Lookups lookups, Lineage version) {
     this.rule = rule;
@@ -75,12 +71,10 @@ public final class ValueReader {
 
   private Strings asHeld(Strings canonical) {
     @Nullable String[] ids = new String[canonical.count()];
-    @Nullable String[] held = new String[ids.length];
-    Map<String, String> known = strays();
     for (int row = 0; row < ids.length; row++) {
-      ids[row] = canonical.isNull(row) ? null : idOf(canonical, row);
-      held[row] = known.get(ids[row]);
+      ids[row] = canonical.isNull(row) ? null : idOf(rule.kind(), canonical, row);
     }
+    @Nullable String[] held = strays().textsOf(ids);
     for (Form form : rule.forms().subList(1, rule.forms().size())) {
       Strings texts = new Strings();
       for (String id : ids) {
@@ -91,7 +85,7 @@ public final class ValueReader {
         held[row] = held[row] == null && codes.has(row) ? Cells.of(texts, row) : held[row];
       }
     }
-    if (rule.hasRawForm() || hasRawStrays) {
+    if (rule.hasRawForm() || strays().mayBeRaw()) {
       findRawLikeText(ids, held);
     }
     Strings values = new Strings(ids.length, canonical.totalBytes());
@@ -124,29 +118,23 @@ public final class ValueReader {
     }
   }
 
-  private Map<String, String> strays() {
-    Map<String, String> known = strays;
+  /** The rule, with what lets a credential that may not decode find its strays. */
+  public Rule withLockedStrays() {
+    return rule.lockedStrays().isEmpty() ? rule.withLockedStrays(strays().lock()) : rule;
+  }
+
+  private Strays strays() {
+    Strays known = strays;
     if (known == null) {
-      known = new HashMap<>();
-      // A restore of an earlier version keeps the newest rule, and may have retired its strays.
-      long[] codes = lookups.inUse(version, rule.strays());
-      Strings texts = lookups.decode(version, codes, Long.MAX_VALUE).orElseThrow();
-      for (int row = 0; row < texts.count(); row++) {
-        if (!texts.isNull(row)) {
-          known.put(idOf(texts, row), Cells.of(texts, row));
-        }
-        if (rule.kind() == ValueKind.UUID && texts.length(row) == Uuids.BYTES) {
-          hasRawStrays = true;
-        }
-      }
+      known = new Strays(rule, lookups, version);
       strays = known;
     }
     return known;
   }
 
-  private String idOf(Strings values, int row) {
+  static String idOf(ValueKind kind, Strings values, int row) {
     String cell = Cells.of(values, row);
-    return rule.kind().isStandard(values, row) ? cell : rule.kind().canonical(cell).orElseThrow();
+    return kind.isStandard(values, row) ? cell : kind.canonical(cell).orElseThrow();
   }
 
   private static void add(@Nullable String cell, Strings into) {

@@ -38,6 +38,7 @@ final class Commands {
 
   /** Each command looks its dictionary up before it changes anything. */
   void apply(Command command) {
+    state.logQuotesValues = false;
     switch (command) {
       case Command.Found found -> state.topology = Topologies.found(state.topology, found);
       case Command.Admit admit -> state.topology = Topologies.admit(state.topology, admit);
@@ -59,8 +60,7 @@ final class Commands {
       case Command.Abort abort -> state.attempts.remove(abort.attempt());
       case Command.Commit commit -> commit(commit);
       case Command.Place place -> place(place);
-      case Command.Upgrade upgrade ->
-          state.topology = Topologies.upgrade(state.topology, upgrade.level());
+      case Command.Upgrade upgrade -> upgrade(upgrade.level());
       case Command.Witness adopted -> state.witness = adopted.identity();
       case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
       case Command.Halt halt -> state.closeAll(halt.reason());
@@ -70,6 +70,14 @@ final class Commands {
       case Command.Resume resume -> resume(resume);
       case Command.HoldLoads held -> holdLoads(held.hold());
       case Command.Erase erase -> erase(erase);
+    }
+  }
+
+  private void upgrade(int level) {
+    state.topology = Topologies.upgrade(state.topology, level);
+    if (level == 5) {
+      state.logs.values().forEach(log -> log.rules.sealSpellings());
+      state.logQuotesValues = true;
     }
   }
 

@@ -175,7 +175,11 @@ public final class Facts {
         previous = version;
       }
     }
-    return new Reply.Located(spreads);
+    return new Reply.Located(spreads, lastErasure(request.dictionary()));
+  }
+
+  private long lastErasure(long dictionary) {
+    return catalog.read(dictionary, log -> log.erasures.isEmpty() ? 0 : log.erasures.last());
   }
 
   public Reply.Changes history(CatalogRequest.History request) {
@@ -192,8 +196,7 @@ public final class Facts {
     return new Reply.Changes(
         changes,
         changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()),
-        catalog.read(
-            request.dictionary(), log -> log.erasures.isEmpty() ? 0 : log.erasures.last()));
+        lastErasure(request.dictionary()));
   }
 
   public Reply.Erased erased(CatalogRequest.ListErased request) {
@@ -233,7 +236,7 @@ public final class Facts {
       frames.add(Frame.encode(VersionRecord.class, record));
       bytes += record.weight();
     }
-    return new Reply.Records(Frame.encode(RuleRecord.class, rules), frames);
+    return new Reply.Records(rules.frame(), frames);
   }
 
   private static boolean hasRoom(List<?> versions, int bytes) {

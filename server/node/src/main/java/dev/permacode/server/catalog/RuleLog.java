@@ -78,6 +78,10 @@ final class RuleLog {
     }
   }
 
+  void sealSpellings() {
+    spellings = spellings.sealed();
+  }
+
   RuleRecord saved() {
     return new RuleRecord(
         rules.entrySet().stream()

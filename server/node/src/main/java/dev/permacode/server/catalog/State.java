@@ -38,6 +38,10 @@ final class State {
   long[] formerClusters = {};
   StoredPosition lastResumeAt = StoredPosition.UNKNOWN;
   volatile boolean damaged;
+
+  /** Only just after the command that sealed the spellings. */
+  volatile boolean logQuotesValues;
+
   volatile long witness;
 
   volatile Topology topology =

@@ -15,6 +15,7 @@ import dev.permacode.server.catalog.ErasedIds;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * What a load must meet to commit on top of one head. It holds for as long as that is the head and
@@ -108,7 +109,8 @@ record Conditions(
     return mostlyKnownLoads + (2 * tally.known() > tally.lookedUp() ? 1 : 0);
   }
 
-  Command.Commit.Values forRecord(long added) {
+  /** {@code toStore} is {@link Catalog#toStore}. */
+  Command.Commit.Values forRecord(long added, UnaryOperator<Spellings> toStore) {
     long before = lineage.count(spec);
     Spellings all = state.spellings().plus(tally.spellings());
     if (tally.isScanned() && state.spellings().scanned() >= before) {
@@ -117,7 +119,7 @@ record Conditions(
     return new Command.Commit.Values(
         state.rule().id(),
         tally.spelled(),
-        StoredSpelling.of(all.beyond(state.spellings())),
+        StoredSpelling.of(toStore.apply(all).beyond(state.spellings())),
         mostlyKnownLoadsAfter(added));
   }
 }

@@ -8,11 +8,11 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.records.Frame;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredHead;
-import dev.permacode.records.StoredSpelling;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.server.catalog.Catalog;
 import java.util.Arrays;
@@ -70,10 +70,13 @@ final class Restores {
     }
     RuleRecord rules = Frame.decode(RuleRecord.class, request.rules(), "The backup's rule");
     // What can't be read must not reach the log.
+    FormatLevel.requireAllowed(RuleRecord.class, rules, catalog.topology().level());
     rules.terms().forEach(term -> term.rule().toRule());
-    rules.spellings().forEach(StoredSpelling::toSpelling);
+
     return new Command.BeginRestore(
-        new Command.Create(layout), StoredHead.of(request.target()), rules);
+        new Command.Create(layout),
+        StoredHead.of(request.target()),
+        rules.withSpellings(catalog::toStore));
   }
 
   Reply.Restoring proceed(CatalogRequest.ContinueRestore request) {

@@ -28,9 +28,11 @@ final class BackupFeed {
   /** For one block, from a slow store. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private static final Duration TO_WAIT_FOR_OTHERS = Duration.ofSeconds(5);
+
   private record Want(int shard, long code, CompletableFuture<NodeRequest.Supply> supply) {}
 
-  final AtomicLong copied = new AtomicLong();
+  private final AtomicLong copied = new AtomicLong();
   volatile boolean isRestoring;
 
   private final Scheduler scheduler;
@@ -38,16 +40,34 @@ final class BackupFeed {
   private final Queue<Want> untold = new ConcurrentLinkedQueue<>();
   private final Map<Long, Want> open = new ConcurrentHashMap<>();
 
+  private final Deadline starved;
+
   /** Once it has passed, no repair waits for the client. */
   private volatile Deadline clientGone;
 
   BackupFeed(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.wanted = new Signal(scheduler);
+    this.starved = new Deadline(scheduler, TO_WAIT_FOR_OTHERS);
     this.clientGone = new Deadline(scheduler, Duration.ZERO);
   }
 
+  void noteCopied(int strings, boolean asLastResort) {
+    copied.addAndGet(strings);
+    if (!asLastResort) {
+      starved.restart();
+    }
+  }
+
+  /** Whether nothing has come the usual way for a while, as when the client can't reach a node. */
+  boolean isStarved() {
+    return isRestoring && starved.passed();
+  }
+
   Reply.Wanted answer(NodeRequest.Feed request) {
+    if (clientGone.passed()) {
+      starved.restart();
+    }
     clientGone = new Deadline(scheduler, PATIENCE);
     request
         .supply()

@@ -71,11 +71,23 @@ final class Erasures {
   }
 
   /** Before a decode: any value may be among those of an erasure that is yet to be fetched. */
-  void requireKnown() {
+  void requireKnown(long namedByReader) {
+    if (namedByReader > known.version) {
+      fetchForReader(namedByReader);
+    }
     long version = heardOf.get();
     if (version > known.version) {
       throw PermacodeException.unavailable(
           "It is still fetching the erasure of version " + version + ".");
+    }
+  }
+
+  /** A reader's word holds up only its own reads. */
+  private void fetchForReader(long version) {
+    try {
+      fetching.run(() -> fetch(Math.max(version, known.version)));
+    } catch (PermacodeException itWentWithLostHistory) {
+      itWentWithLostHistory.rethrowUnless(Kind.NOT_FOUND);
     }
   }
 

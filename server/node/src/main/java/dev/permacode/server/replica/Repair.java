@@ -228,6 +228,13 @@ final class Repair {
         if (PackedBlock.countOf(block) == 0 && misses + 1 == sources.size()) {
           block = readUnconfirmed(sources, gap.shard(), writer);
         }
+        boolean isLastResort =
+            PackedBlock.countOf(block) == 0
+                && misses + 1 == sources.size()
+                && shards.backup.isStarved();
+        if (isLastResort) {
+          block = shards.backup.read(gap.shard(), writer);
+        }
         int count = PackedBlock.countOf(block);
         if (count > 0) {
           underWay.merge(gap.shard(), block.length + (long) INDEX_BYTES * count, Long::sum);
@@ -239,7 +246,7 @@ final class Repair {
           }
           machine.throttle().giveWay(shards.spec, writer.wantedFirstCodes()[0], missingStrings);
           writer.add(block);
-          shards.backup.copied.addAndGet(count);
+          shards.backup.noteCopied(count, isLastResort);
           misses = 0;
         } else if (++misses < sources.size()) {
           source = (source + 1) % sources.size();

@@ -20,4 +20,14 @@ final class ByteOrderMark {
         && bytes[start + 1] == (byte) 0xbb
         && bytes[start + 2] == (byte) 0xbf;
   }
+
+  /** A reader drops one mark, so a file whose first value starts with one needs another. */
+  static void protect(Sink firstChunk) {
+    if (starts(firstChunk.bytes(), 0, firstChunk.size())) {
+      byte[] bytes = firstChunk.toArray();
+      firstChunk.clear();
+      firstChunk.add(bytes, 0, LENGTH);
+      firstChunk.add(bytes, 0, bytes.length);
+    }
+  }
 }

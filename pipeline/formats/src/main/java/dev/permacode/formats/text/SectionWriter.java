@@ -56,7 +56,7 @@ final class SectionWriter<T> implements Chunks {
       finish(rows);
     }
     if (startsFile) {
-      keepLeadingMark(out);
+      ByteOrderMark.protect(out);
     }
     return hasMore;
   }
@@ -139,16 +139,6 @@ final class SectionWriter<T> implements Chunks {
       section.checkRowCount(rowsWritten);
     } else {
       section.finishPass(rowsWritten);
-    }
-  }
-
-  /** A reader drops one byte order mark, so a first value that starts with one needs another. */
-  private static void keepLeadingMark(Sink out) {
-    if (ByteOrderMark.starts(out.bytes(), 0, out.size())) {
-      byte[] chunk = out.toArray();
-      out.clear();
-      out.add(chunk, 0, ByteOrderMark.LENGTH);
-      out.add(chunk, 0, chunk.length);
     }
   }
 

@@ -17,6 +17,7 @@ final class TextExport implements Chunks {
 
   private @Nullable Entries batch;
   private int row;
+  private boolean hasBegun;
 
   TextExport(Batches<Entries> entries, boolean csv) {
     this.csv = csv;
@@ -29,6 +30,15 @@ final class TextExport implements Chunks {
 
   @Override
   public boolean fill(Sink out) {
+    boolean hasMore = addBatches(out);
+    if (!hasBegun && !csv) {
+      ByteOrderMark.protect(out);
+    }
+    hasBegun = true;
+    return hasMore;
+  }
+
+  private boolean addBatches(Sink out) {
     while (!out.isFull()) {
       if (batch == null || row == batch.values().count()) {
         batch = entries.next();

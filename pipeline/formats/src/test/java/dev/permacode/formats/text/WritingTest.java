@@ -77,6 +77,15 @@ class WritingTest extends TextTestBase {
   }
 
   @Test
+  void exportKeepsAByteOrderMarkThatIsPartOfTheFirstValue() throws IOException {
+    String value = ByteOrderMark.TEXT + "a";
+    Entries entries = new Entries(strings(list(value, value + "b")), new Codes(new long[] {1, 2}));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    Formats.export("part.txt", new Destination(out), batches(List.of(entries)));
+    assertThat(contentOf(".txt", out)).isEqualTo(ByteOrderMark.TEXT + value + "\n" + value + "b\n");
+  }
+
+  @Test
   void exportQuotesButNeverChangesAValue() throws IOException {
     Strings values = strings(list("a", "", "=1+1", "b;\"c\"", "\377"));
     Entries entries = new Entries(values, new Codes(new long[] {1, 2, 3, 4, 5}));

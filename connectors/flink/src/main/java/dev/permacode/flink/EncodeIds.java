@@ -116,6 +116,11 @@ public final class EncodeIds extends RichAsyncFunction<String, String>
 
   @Override
   public void asyncInvoke(String id, ResultFuture<String> result) {
+    if (id.isEmpty()) {
+      // An empty line is a null, as it is to the command.
+      result.complete(List.of(","));
+      return;
+    }
     var unused =
         Objects.requireNonNull(dictionary)
             .getOrAssignAsync(Strings.of(List.of(id)))

@@ -3,6 +3,7 @@ package dev.permacode.flink;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.fs.local.LocalDataInputStream;
 import org.apache.flink.runtime.jobmaster.JobResult;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
@@ -29,6 +31,8 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 final class EncodeIdsTest {
@@ -87,6 +91,30 @@ final class EncodeIdsTest {
 
       assertThat(failureOf(end)).contains("UTF-8");
       assertThat(dictionary.latest().size()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void anEmptyLineIsANull(TestCluster cluster, @TempDir Path folder) throws Exception {
+    cluster.cli(folder).run("create", "lines", "--as", "bytes").succeeded();
+    try (MiniCluster flink = newFlink()) {
+      var unused = start(flink, cluster, "lines");
+      addFile("1", "\r\nann".getBytes(UTF_8));
+      Cli.waitUntil(() -> output().size() == 2);
+
+      assertThat(output()).containsExactlyInAnyOrder(",", "1,ann");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\uFEFFbob", "b\rob"})
+  void aLineThatCanBeReadInTwoWaysIsRefused(String line) throws Exception {
+    addFile("1", ("\uFEFFann\r\n" + line).getBytes(UTF_8));
+    try (var lines =
+        new Utf8Lines()
+            .createReader(settings, new LocalDataInputStream(in.resolve("1").toFile()))) {
+      assertThat(lines.read()).isEqualTo("ann");
+      assertThatThrownBy(lines::read).hasMessageContaining("may or may not be part of the id");
     }
   }
 

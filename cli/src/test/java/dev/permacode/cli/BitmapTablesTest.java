@@ -162,6 +162,28 @@ final class BitmapTablesTest extends Workbench {
   }
 
   @Test
+  void anEmptyNameIsNeitherAboveNorBelowANumberOrATime() throws Exception {
+    table(write("a.csv", "code\n1\n2\n"), "t/campaign=/dt=");
+    table(write("b.csv", "code\n3\n"), "t/campaign=7/dt=2026-01-05");
+
+    assertThat(count("t", "--where", "campaign<9")).isEqualTo("1\n");
+    assertThat(count("t", "--where", "dt<=2026-01-05")).isEqualTo("1\n");
+    assertThat(count("t", "--where", "campaign=''")).isEqualTo("2\n");
+    assertThat(count("t", "--where", "campaign<a")).isEqualTo("3\n");
+  }
+
+  @Test
+  void aColumnOfCodesIsNotComparedWithAValue(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+    run("load", write("a.csv", "site\nweb\n"), "--column=site", "--out=coded").succeeded();
+    cli.run("bitmap", "coded", "--column=site_code", "--by=site_code", "--table", "--out=t")
+        .succeeded();
+
+    cli.run("count", "t", "--where", "site_code=web").failed(1, "holds codes", "permacode encode");
+    assertThat(count("t", "--where", "site_code=1")).isEqualTo("1\n");
+  }
+
+  @Test
   void aLoneIntegerInAnotherSpellingIsRefusedInEveryColumn() throws Exception {
     String rows = write("a.csv", "site,campaign,code\nweb,7.0,1\nweb,,2\n");
     var bitmap =

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +38,15 @@ public record Condition(String column, String operator, String value) {
         parts.group(1), parts.group(2), quoted.matches() ? quoted.group(2) : parts.group(3));
   }
 
+  /** No code equals a value's text, so the answer would be 0 whatever the rows. */
+  void checkSuitsCodes() {
+    if (Synonyms.numberOf(value) == null && !value.isEmpty()) {
+      throw PermacodeException.invalid(
+          "The column of the condition %s holds codes. Give the value's code, which 'permacode encode' tells."
+              .formatted(Columns.show(toString())));
+    }
+  }
+
   /** Gives {@link #MET} for the cells that meet it. Any number of threads may use it. */
   Numbering judge(Merging merging) {
     Synonyms synonyms = merging.synonymsOf(column);
@@ -46,10 +56,10 @@ public record Condition(String column, String operator, String value) {
         switch (operator) {
           case "=" -> equality(synonyms, option);
           case "!=" -> equality(synonyms, option).negate();
-          case "<" -> name -> compare(name, synonyms) < 0;
-          case "<=" -> name -> compare(name, synonyms) <= 0;
-          case ">" -> name -> compare(name, synonyms) > 0;
-          default -> name -> compare(name, synonyms) >= 0;
+          case "<" -> name -> isInOrder(name, synonyms, sign -> sign < 0);
+          case "<=" -> name -> isInOrder(name, synonyms, sign -> sign <= 0);
+          case ">" -> name -> isInOrder(name, synonyms, sign -> sign > 0);
+          default -> name -> isInOrder(name, synonyms, sign -> sign >= 0);
         };
     return (cells, row) ->
         verdicts.computeIfAbsent(
@@ -72,23 +82,27 @@ public record Condition(String column, String operator, String value) {
   }
 
   /** As numbers or as times if the value is one, and otherwise by bytes. */
-  private int compare(byte[] name, Synonyms synonyms) {
+  private boolean isInOrder(byte[] name, Synonyms synonyms, IntPredicate wanted) {
     byte[] bound = value.getBytes(UTF_8);
     for (Synonyms kind : List.of(Synonyms.NUMBER, Synonyms.TIME)) {
       String limit = kind.canonical(new String(bound, ISO_8859_1)).orElse(null);
-      if (limit != null) {
+      if (limit != null && name.length == 0) {
+        return false; // It is how a missing number or time is written.
+      } else if (limit != null) {
         String cell =
             kind.canonical(new String(name, ISO_8859_1)).orElseThrow(() -> misfit(name, kind));
-        return kind == Synonyms.TIME
-            ? cell.compareTo(limit)
-            : new BigDecimal(cell).compareTo(new BigDecimal(limit));
+        return wanted.test(
+            kind == Synonyms.TIME
+                ? cell.compareTo(limit)
+                : new BigDecimal(cell).compareTo(new BigDecimal(limit)));
       }
     }
     if (Synonyms.TIME.canonical(new String(name, ISO_8859_1)).isPresent()) {
       throw misfit(bound, Synonyms.TIME);
     }
-    return Arrays.compareUnsigned(
-        name, Objects.requireNonNullElse(synonyms.nameOfGroup(bound), bound));
+    return wanted.test(
+        Arrays.compareUnsigned(
+            name, Objects.requireNonNullElse(synonyms.nameOfGroup(bound), bound)));
   }
 
   private PermacodeException misfit(byte[] name, Synonyms kind) {

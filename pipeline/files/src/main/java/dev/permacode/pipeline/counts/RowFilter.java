@@ -23,6 +23,11 @@ final class RowFilter {
     List<Condition> conditions = question.conditions();
     List<String> names = conditions.stream().map(Condition::column).toList();
     columns = new GroupColumns(files, names, "--where and --set", ReadOptions.DEFAULT, merging);
+    for (int i = 0; i < conditions.size(); i++) {
+      if (columns.described().get(i).mark().isPresent()) {
+        conditions.get(i).checkSuitsCodes();
+      }
+    }
     judges = conditions.stream().map(condition -> condition.judge(merging)).toList();
     conditionsOfSets =
         question.sets().values().stream()

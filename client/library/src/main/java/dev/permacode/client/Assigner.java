@@ -10,6 +10,7 @@ import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Rule;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -173,7 +174,9 @@ public final class Assigner {
   private Optional<Throwable> loadOrSplit(List<Call> calls) {
     List<Call> joined = calls;
     LoadOptions options = new LoadOptions(dictionary.randomLoadId(), 0, 1, true, 0, reading);
+    Optional<Rule> judgedBy = Optional.empty();
     try (Load load = dictionary.begin(options)) {
+      judgedBy = Optional.of(load.rule());
       joined = calls.size() == 1 ? calls : withoutTheSuspect(calls, load.base());
       if (!joined.isEmpty()) {
         commit(load, joined);
@@ -185,8 +188,21 @@ public final class Assigner {
         int half = joined.size() / 2;
         return loadInTurn(List.of(joined.subList(0, half), joined.subList(half, joined.size())));
       }
+      if (kind == Kind.INVALID && judgedBy.filter(this::wasAltered).isPresent()) {
+        lookups.add(joined);
+        return Optional.empty();
+      }
       fail(joined, kind == Kind.OUTCOME_UNKNOWN ? outcomeUnknown(failure) : failure);
       return kind == Kind.INVALID ? Optional.empty() : Optional.of(failure);
+    }
+  }
+
+  /** An alter fails open loads, whatever their rows. In doubt, a new lookup finds the failure. */
+  private boolean wasAltered(Rule old) {
+    try {
+      return dictionary.rule().id() != old.id();
+    } catch (PermacodeException unknown) {
+      return true;
     }
   }
 

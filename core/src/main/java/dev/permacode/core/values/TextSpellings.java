@@ -36,6 +36,9 @@ import java.util.regex.Pattern;
 final class TextSpellings {
   private static final int UUID_IN_BASE_64 = 24;
 
+  /** Of 64 bits. Longer ids are all but never digits alone by chance. */
+  private static final int LONGEST_IN_BASE_36 = 13;
+
   /** With a decimal comma, separators, or the apostrophe that keeps digits as text. */
   private static final Pattern FROM_A_SPREADSHEET =
       Pattern.compile("'\\d++|-?(?:\\d++,0++|\\d{1,3}(?:,\\d{3}){1,9})");
@@ -188,6 +191,9 @@ final class TextSpellings {
         notes.noteVariety(Variety.CODES, to - from);
       } else {
         notes.count(Variety.CODES);
+        if (to - from <= LONGEST_IN_BASE_36 && !has(classes, SEPARATOR)) {
+          notes.noteVariety(Variety.HEX, to - from);
+        }
       }
     } else if (rest == DIGIT
         && has(CLASSES[cell.bytes[from]], LOWER | UPPER)

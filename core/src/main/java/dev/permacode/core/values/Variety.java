@@ -17,7 +17,7 @@ enum Variety {
   BINARY(Family.TEXT, Style.BINARY, 3),
   /** Of one length, in base 36 or 62. About 25 values show it, or fewer if they are short. */
   CODES(Family.TEXT, Style.CODE, 5),
-  /** Not a {@code CODE}, which stands for base 62. */
+  /** Or long base 36. Unlike a {@code CODE}, it excuses only digits with a leading zero. */
   HEX(Family.HEX, Style.MANY, 5),
   /** Of letters alone, and of any length. */
   NAMES(Family.TEXT, Style.WORD, 3);

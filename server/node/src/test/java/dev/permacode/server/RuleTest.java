@@ -234,6 +234,27 @@ class RuleTest {
   }
 
   @Test
+  void soMayLongOnesInOneCase() {
+    Dictionary codes = create(Rule.DEFAULT);
+    codes.load(ids(0, 2_000, n -> Long.toString(30_000_000_000L + 99_999_989L * n, 36)));
+    assertThat(codes.load(of("01234567", "7654321")).result().added()).isEqualTo(2);
+  }
+
+  @Test
+  void anAlterFailsNoGetOrAssign() {
+    Dictionary users = create(BYTES);
+    CompletableFuture<?> alters =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.range(100, 300)
+                    .forEach(most -> users.alter(rule -> rule.withMaxNew(most))));
+    for (int call = 1; !alters.isDone(); call++) {
+      assertThat(users.getOrAssign(of("user" + call)).codes().get(0)).isEqualTo(call);
+    }
+    alters.join();
+  }
+
+  @Test
   void aBlankIsSuspectOnlyWhereItMayBeANull() {
     Dictionary users = create(Rule.DEFAULT);
     try (Load load = users.begin(LoadOptions.defaults())) {

@@ -6,5 +6,7 @@
 - **Fix:** While loads and unread answers have every turn, a spare one opens for reads (`Turns`). In a full queue a read takes the last load's place. A Flight call is known as a load only once it
   has a turn, so it hands the spare back and keeps its place. To set one of `--calls` aside would have stopped a load of that many parts, and to trade turns for room only puts the fault off.
 - **Test:** `WaitingLoadsTest`.
-- **Cost:** Each call spills sooner, by one part in `--calls` + 1, to leave memory for the spare. While loads are stuck, reads run one at a time.
-- **What stays:** One dictionary's stuck loads still make other dictionaries' loads wait.
+- **Cost:** Each call spills sooner, by two parts in `--calls` + 2, to leave memory for the spares. While loads are stuck, reads run one at a time.
+- **Other dictionaries' loads** waited too. A second spare now takes a load of a dictionary that has no turn. A JSON call tells its dictionary only in its body, so it may hand that spare back,
+  and wait with its body in the room for unread answers. Tests: `anotherDictionarysLoadsGoOnOverFlight` and `anotherDictionarysLoadsGoOnOverJson`.
+- **The limit:** Every load that runs holds memory, so turns are finite. Stuck loads of a second dictionary take that spare, and a third's then wait. So does a JSON load whose body finds no room.

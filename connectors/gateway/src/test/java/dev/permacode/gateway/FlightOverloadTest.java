@@ -111,6 +111,21 @@ final class FlightOverloadTest {
   }
 
   @Test
+  void aCallDoesNotTimeOutBehindCallersThatDoNotRead() throws Exception {
+    List<byte[]> longCall = longCall();
+    try (TestGateway gateway = TestGateway.start(cli, "--timeout", 10);
+        RawFlight flight = RawFlight.connect(gateway)) {
+      Stream.generate(() -> flight.begin(longCall)).limit(2).forEach(RawFlight.Call::end);
+      gateway.awaitMetric(RUNNING + "2.0");
+      assertThat(flight.call(SMALL_CALL).getCode()).isEqualTo(Status.Code.OK);
+      Stream.generate(() -> flight.begin(longCall)).limit(7).forEach(RawFlight.Call::end);
+      gateway.awaitMetric(RUNNING + "3.0");
+
+      assertThat(flight.call(SMALL_CALL).getCode()).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
   void anAnswerThatIsNotReadInTimeIsDropped() throws Exception {
     try (TestGateway gateway = TestGateway.start(cli, "--idle-limit", 2, "--timeout", 600);
         RawFlight flight = RawFlight.connect(gateway)) {

@@ -12,6 +12,7 @@ import dev.permacode.testkit.TestCluster;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ final class WaitingLoadsTest {
   static void create(TestCluster cluster, @TempDir Path folder) throws Exception {
     cli = cluster.cli(folder);
     cli.run("create", "stuck").succeeded();
+    cli.run("create", "free").succeeded();
   }
 
   @Test
@@ -62,6 +64,50 @@ final class WaitingLoadsTest {
       loads.forEach(RawFlight.Call::end);
       // The last may have given the read its place in the queue.
       assertThat(loads).filteredOn(call -> !call.read().isOk()).hasSizeLessThan(2);
+    }
+  }
+
+  @Test
+  void anotherDictionarysLoadsGoOnOverFlight() throws Exception {
+    String load = "{\"op\": \"load\", \"dictionary\": \"%s\"}";
+    try (TestGateway gateway = TestGateway.start(cli, "--timeout", 30);
+        RawFlight flight = RawFlight.connect(gateway)) {
+      for (int call = 0; call < 4; call++) {
+        flight.begin(List.of(command(load.formatted("stuck")), batch("ann")));
+      }
+      gateway.awaitMetric("permacode_gateway_calls_waiting{port=\"flight\"} 2.0");
+
+      assertThat(
+              flight
+                  .call(List.of(command(load.formatted("free")), batch("ann"), commit()))
+                  .getCode())
+          .isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void anotherDictionarysLoadsGoOnOverJson(@TempDir Path folder) throws Exception {
+    String load =
+        "{\"dictionary\": \"%s\", \"values\": " + IntStream.range(0, 300).boxed().toList() + "}";
+    try (TestCluster own = TestCluster.of(3)) {
+      Cli cli = own.cli(folder);
+      cli.run("create", "stuck", "--shards", 3, "--replicas", 1).succeeded();
+      cli.run("create", "free", "--shards", 1).succeeded();
+      own.signal("KILL", 2);
+      try (TestGateway gateway = TestGateway.start(cli, "--timeout", 600);
+          HeldCall first = HeldCall.begin(gateway, "load");
+          HeldCall second = HeldCall.begin(gateway, "load");
+          HeldCall third = HeldCall.begin(gateway, "load")) {
+        for (HeldCall call : List.of(first, second, third)) {
+          call.curl().feed(load.formatted("stuck"));
+        }
+        gateway.awaitMetric("permacode_gateway_calls_waiting{port=\"http\"} 1.0");
+
+        assertThat(gateway.curl("load", load.formatted("free").getBytes(UTF_8)).out())
+            .endsWith("200");
+        assertThat(first.curl().process().isAlive() || second.curl().process().isAlive()).isTrue();
+        own.start().succeeded();
+      }
     }
   }
 }

@@ -67,12 +67,12 @@ public final class BulkCalls {
         switch (op) {
           case "load" -> {
             role.require(Role.LOAD);
-            end.awaitTurn(turn::beginLoad);
+            end.awaitTurn(() -> turn.beginLoad(fields.requiredText("dictionary"), 0));
             yield () -> load(fields.whole(Request.Load::bulk), streams, caller);
           }
           case "get_or_assign" -> {
             role.require(Role.LOAD);
-            end.awaitTurn(turn::beginLoad);
+            end.awaitTurn(() -> turn.beginLoad(fields.requiredText("dictionary"), 0));
             yield () -> getOrAssign(fields.whole(Request.Assign::of), streams, caller, turn);
           }
           case "encode" -> () -> encode(fields.whole(Request.Encode::of), streams);

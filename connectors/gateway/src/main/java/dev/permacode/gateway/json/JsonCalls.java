@@ -80,7 +80,12 @@ public final class JsonCalls {
     return fields.requiredArray("values", array -> JsonRows.values(array, fields.binary()));
   }
 
+  private static void awaitTurnToLoad(Fields fields, WebRequest call) {
+    ((Turns.Turn) call.pass()).beginLoad(fields.requiredText("dictionary"), call.body().length);
+  }
+
   private WebResponse load(Fields fields, WebRequest call) {
+    awaitTurnToLoad(fields, call);
     Strings values = values(fields);
     Request.Load request = fields.whole(Request.Load::of);
     Loaded loaded =
@@ -94,6 +99,7 @@ public final class JsonCalls {
   }
 
   private WebResponse getOrAssign(Fields fields, WebRequest call) {
+    awaitTurnToLoad(fields, call);
     Strings values = values(fields);
     Request.Assign request = fields.whole(Request.Assign::of);
     Assigned assigned = assigners.getOrAssign(call.caller(), request, values, call.pass());

@@ -30,10 +30,10 @@ public record CallBudget(int calls, long bytesPerCall) {
 
   /**
    * What a call keeps in memory until its answer. The rest goes to a temporary file. It leaves a
-   * share for the {@linkplain Turns spare turn}.
+   * share for each {@linkplain Turns spare turn}.
    */
   public long keptBytes() {
-    return bytesPerCall * 3 / 8 * calls / (calls + 1);
+    return bytesPerCall * 3 / 8 * calls / (calls + 2);
   }
 
   /** A call holds three messages, and the categories of a dictionary-encoded column. */

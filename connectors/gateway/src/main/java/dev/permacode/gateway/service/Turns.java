@@ -1,6 +1,7 @@
 package dev.permacode.gateway.service;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.web.Gate;
@@ -8,9 +9,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A load may wait long for the cluster, and an answer for its reader. While those have every
  * turn, there is one spare. It goes to no load if loads may be what is stuck, and a silent caller
- * can't keep it from others.
+ * can't keep it from others. A second spare is for a load of another dictionary than theirs.
  */
 public final class Turns implements Gate {
   /** What an unread answer holds beside its bytes, such as a thread. */
@@ -38,6 +41,8 @@ public final class Turns implements Gate {
   private final NavigableSet<Turn> queue = new TreeSet<>(Comparator.comparingLong(it -> it.number));
   private final Set<Turn> holders = new HashSet<>();
   private @Nullable Turn spare;
+  private @Nullable Turn spareForLoad;
+  private long lastForfeitNanos = System.nanoTime();
   private long arrivals;
   private long refused;
 
@@ -73,10 +78,10 @@ public final class Turns implements Gate {
   }
 
   private void deal() {
-    while (holders.size() < atOnce && (spare != null || !queue.isEmpty())) {
-      Turn next = spare == null ? call(queue.first()) : spare;
+    while (holders.size() < atOnce && (spares().findAny().isPresent() || !queue.isEmpty())) {
+      Turn next = spares().findFirst().orElseGet(() -> call(queue.first()));
       holders.add(next);
-      spare = null;
+      next.giveSpareBack();
     }
     if (spare == null && holders.stream().noneMatch(it -> it.step == Step.READING)) {
       boolean loadsMayBeStuck = holders.stream().anyMatch(it -> it.step == Step.LOADING);
@@ -87,6 +92,28 @@ public final class Turns implements Gate {
               .map(this::call)
               .orElse(null);
     }
+    if (spareForLoad == null) {
+      spareForLoad = nextLoadOfAnotherDictionary().map(this::call).orElse(null);
+    }
+  }
+
+  private Stream<Turn> spares() {
+    return Stream.concat(Stream.ofNullable(spare), Stream.ofNullable(spareForLoad));
+  }
+
+  /** One whose request is still unread may be such a load. */
+  private Optional<Turn> nextLoadOfAnotherDictionary() {
+    Set<String> loading = dictionariesLoading();
+    return queue.stream()
+        .filter(it -> it.step == Step.LOADING && !loading.isEmpty())
+        .filter(it -> it.dictionary.filter(loading::contains).isEmpty())
+        .findFirst();
+  }
+
+  private Set<String> dictionariesLoading() {
+    return Stream.concat(holders.stream(), Stream.ofNullable(spare))
+        .flatMap(it -> it.dictionary.stream())
+        .collect(toSet());
   }
 
   private Turn call(Turn next) {
@@ -100,6 +127,7 @@ public final class Turns implements Gate {
     private final long arrivedNanos = System.nanoTime();
     private final Semaphore called = new Semaphore(0);
     private Step step;
+    private Optional<String> dictionary = Optional.empty();
     private int roomBytes;
 
     private Turn(long number, Step step) {
@@ -109,11 +137,13 @@ public final class Turns implements Gate {
 
     private Turn await() {
       try {
-        var _ =
-            called.tryAcquire(patience.toNanos() - (System.nanoTime() - arrivedNanos), NANOSECONDS);
+        long left = patienceLeftNanos();
+        while (left > 0 && !called.tryAcquire(left, NANOSECONDS)) {
+          left = patienceLeftNanos();
+        }
         synchronized (Turns.this) {
           called.drainPermits();
-          if (equals(spare) || holders.contains(this)) {
+          if (equals(spare) || equals(spareForLoad) || holders.contains(this)) {
             return this;
           }
           refused++;
@@ -126,12 +156,33 @@ public final class Turns implements Gate {
           "The gateway is busy with other calls. Try again, or start it with more --calls.");
     }
 
-    /** The call has turned out to be a load. With the spare turn, it may have to wait again. */
-    public Turn beginLoad() {
+    /** It starts again when a silent caller is dropped, since the queue then moves. */
+    private long patienceLeftNanos() {
       synchronized (Turns.this) {
+        long now = System.nanoTime();
+        return patience.toNanos() - Math.min(now - arrivedNanos, now - lastForfeitNanos);
+      }
+    }
+
+    private void giveSpareBack() {
+      spare = equals(spare) ? null : spare;
+      spareForLoad = equals(spareForLoad) ? null : spareForLoad;
+    }
+
+    /**
+     * The call has turned out to load this dictionary. With a spare turn it may have to wait again,
+     * if there is room for the bytes that it has read.
+     */
+    public Turn beginLoad(String name, int bytesRead) {
+      synchronized (Turns.this) {
+        boolean isOutOfTurn =
+            (equals(spare) && step == Step.READING)
+                || (equals(spareForLoad) && dictionariesLoading().contains(name));
         step = Step.LOADING;
-        if (equals(spare)) {
-          spare = null;
+        dictionary = Optional.of(name);
+        if (isOutOfTurn && roomForAnswers.tryAcquire(bytesRead)) {
+          roomBytes = bytesRead;
+          giveSpareBack();
           queue.add(this);
         } else {
           called.release();
@@ -151,7 +202,15 @@ public final class Turns implements Gate {
     /** Whether a caller that has been silent for so long must give way to those who wait. */
     public boolean isForfeitAfter(Duration silence) {
       synchronized (Turns.this) {
-        return equals(spare) && !queue.isEmpty() && silence.compareTo(patience.dividedBy(4)) >= 0;
+        boolean isWanted =
+            equals(spare)
+                ? !queue.isEmpty()
+                : equals(spareForLoad) && nextLoadOfAnotherDictionary().isPresent();
+        if (!isWanted || silence.compareTo(patience.dividedBy(4)) < 0) {
+          return false;
+        }
+        lastForfeitNanos = System.nanoTime();
+        return true;
       }
     }
 
@@ -173,14 +232,14 @@ public final class Turns implements Gate {
       synchronized (Turns.this) {
         queue.remove(this);
         holders.remove(this);
-        spare = equals(spare) ? null : spare;
+        giveSpareBack();
         deal();
       }
     }
   }
 
   public synchronized int running() {
-    return holders.size() + (spare == null ? 0 : 1);
+    return holders.size() + (int) spares().count();
   }
 
   public synchronized int waiting() {

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import operator
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
@@ -9,6 +10,8 @@ from itertools import chain, zip_longest
 
 import pyarrow as pa
 from pyarrow import flight
+
+from ._errors import Refused
 
 FAILURES = (pa.ArrowException, flight.FlightError, OSError)
 
@@ -94,7 +97,10 @@ class Attempt:
 
     def _open(self, client: flight.FlightClient, headers: list[tuple[bytes, bytes]]) -> _Stream:
         given = {name: value for name, value in self._request.items() if value is not None}
-        command = flight.FlightDescriptor.for_command(json.dumps(given))
+        try:
+            command = flight.FlightDescriptor.for_command(json.dumps(given, default=operator.index))
+        except TypeError as failure:
+            raise Refused(f"An option has the wrong type: {failure}.") from None
         stream = _Stream(*client.do_exchange(command, flight.FlightCallOptions(headers=headers)))
         self._streams.append(stream)
         return stream

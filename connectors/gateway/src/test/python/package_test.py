@@ -282,6 +282,12 @@ class Marks(unittest.TestCase):
                 self.assert_refused(table)
         self.assertEqual(self.decoded(pq.read_table("day/1.parquet").drop("u")), self.names)
 
+    def test_a_version_may_be_one_of_numpys_integers(self) -> None:
+        hour = self.users.load(pa.table(self.rows), "u")
+        self.assertEqual(self.decoded(hour.table, version=np.int64(1)), self.names)
+        with self.assertRaisesRegex(permacode.Refused, "option"):
+            self.decoded(hour.table, version=object())
+
     def test_codes_pass_beside_their_values_however_those_are_spelled(self) -> None:
         hour = self.users.load(pa.table(self.rows), "u")
         self.assertEqual(self.decoded(hour.table.take([7, 3])), ("user7", "user3"))

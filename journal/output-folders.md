@@ -99,7 +99,7 @@ No other entry lowers one, so whoever sees that appends the earlier state again.
 
 A run lists its inputs in a note before it meets the cluster, and its files' names before it commits or publishes. Only runs that were in DIR before a run's first note count as earlier.
 
-Requiring every name from the listing on would refuse the usual cure for a damaged file, which is to take it out. So before the commit the same command may leave files out, if it has the same PATHs or shares a name.
+Requiring every name from the listing on would refuse the usual cure for a damaged file, which is to take it out. At first any run with the same PATHs, or one of the names, was let through. [That lost files](bugs/retry-passes-with-fewer-files.md), so now the failed run says which input it blames.
 Looking whether an omitted input is still there would be more exact. But it needs paths in a file that anyone may read, and a retry may run on another machine.
 
 ### A floor covers every id and every folder below
@@ -112,9 +112,10 @@ A refused run used to take its note back, so that its hour passed for empty. It 
 
 | The slip | The good use |
 |---|---|
-| A run fails before its commit, and is run again with only some of its files | It is run again without the damaged ones |
-| A file is delivered again under another name | Two machines or hours have files with equal bytes |
-| A retry that has `--revision 2 --overwrite` fills a folder that was deleted and forgotten | The user fills it on purpose. Its revision went with its log. |
+| A run fails on a half-copied file, and its retry finds that file gone | The user has taken the damaged file out |
+| A run fails before its commit, and its PATHs then have as many files, all of other names | Spark has exported the hour again |
+| A run finds its PATH missing, and a late file from elsewhere is loaded in its place | The PATH was misspelt |
+| Parts with files of their own fail before their commit, and fewer parts follow | The same files were dealt to fewer machines, of which no part knows another's |
 | `forget DIR`, after a folder below that was its own `--out` was deleted | That folder never was |
 
 ### Tests

@@ -6,10 +6,9 @@
 
 **Cause.** Only a run without `--append` ended the folder's state of being forgotten.
 
-**Fix.** Where the log has survived, `forget` raises the floor above every revision in it, and the first run that fills the folder again ends that state.
+**Fix.** Where the log has survived, `forget` raises the floor above every revision in it, and nothing more is needed. Where it was deleted too, one [`forget --reopen N`](retry-refills-a-forgotten-hour.md) sets that floor.
+Later hours need `--revision N`, as in any restated folder, since that is all that tells them from retries of the deleted ones.
 
-Where the log was deleted too (the script's `FORM=folder`), each appended run still needs `--overwrite`. A new id can't be told there from the retry of one that had been restated, so ending the state would bring forgotten rows back.
-
-**Test.** `FloorsTest.anEmptiedFolderThatIsFilledAgainTakesNewIdsAndNoOldOnes` and `aFolderThatLostItsLogTooCannotTellANewIdFromAnOldOne`.
+**Test.** `FloorsTest.anEmptiedFolderThatIsFilledAgainTakesNewIdsAndNoOldOnes` and `soDoesOneThatLostItsLogTooOnceItIsReopened`.
 
 **Cost.** `forget` reads the whole log of a folder that has lost all its manifests.

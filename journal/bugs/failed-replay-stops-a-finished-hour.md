@@ -6,8 +6,11 @@
 
 **Cause.** Every failed run kept its note.
 
-**Fix.** One that has published nothing, and whose inputs all have finished files, takes it back. One that is killed, or fails before it has listed them, still keeps it.
+**Fix.** A run whose inputs all have finished files says so in a note as soon as it has listed them, and readers then don't wait for it, whether it fails or is killed.
+With `--own-files` the workers say so before the dictionary is looked up.
 
-**Test.** `NotesTest.aFailedReplayStopsReadersOnlyIfItHadALateFile`.
+One that ends before it has listed its inputs still stops readers: see [what leaves no trace](hour-leaves-no-trace.md).
 
-**Cost.** None.
+**Test.** `NotesTest.aFailedReplayStopsReadersOnlyIfItHadALateFile` and `aKilledReplayStopsReadersOnlyIfItHadALateFile`; `OwnFilesTest.aReplayIntoAMisspeltDictionaryStopsReadersOnlyIfItHadALateFile`.
+
+**Cost.** Each run lists DIR's manifests once more, and a rerun reads its own once more.

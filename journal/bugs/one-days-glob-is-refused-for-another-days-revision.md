@@ -6,6 +6,9 @@
 
 **Cause:** `Globs.checkNoneRestatedBeside` blurs every number in the names, even those that all PATHs share.
 
-**Fix:** None yet. The check stays, since [the bug that it ends](glob-misses-restated-hour-in-shared-folder.md) gave wrong counts. To try: blur only the numbers that differ.
+**Fix:** The numbers that all names start with are kept, unless the names share a tail such as `-clicks`. Keeping them always would bring [a wrong count](glob-misses-restated-hour-in-shared-folder.md) back for `*-clicks.csv`.
+With no tail, a `*` finds the renamed files too.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/one-days-glob-is-refused-for-another-days-revision.sh), and expects the fault.
+**Test:** `RevisionsTest.oneDaysGlobMissesItsOwnRestatedHourAndNoOtherDays`, and [the script](../../verification/known-issues/cases/fixed/one-days-glob-is-refused-for-another-days-revision.sh).
+
+**Cost:** `2027-01-??-??.csv` gives the same arguments as `2027-01-01-*` if all of the other days' files are restated, and now passes too. [A shell's glob](shells-glob-cannot-be-known.md) has what is left.

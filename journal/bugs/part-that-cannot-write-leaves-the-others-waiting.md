@@ -6,6 +6,8 @@
 
 **Cause,** from reading the code: The command opens its FolderOutlet before LoadTask.run, outside PendingLoads.takingInput, which tells the other parts of a refusal.
 
-**Fix:** None yet.
+**Fix:** Such a part connects all the same, and refuses the load with its own message (`LoadTask.refuse`). It reads no input.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/part-that-cannot-write-leaves-the-others-waiting.sh), and expects the fault.
+**Test:** `PartsTest.aPartThatCannotWriteTellsTheOthers`.
+
+**Cost:** If the cluster is down too, the part reports its `--out` only after its `--timeout`.

@@ -3,7 +3,7 @@
 - **Found by:** An independent tester (a model).
 - **Showed as:** A day was counted without a killed hour, or without a day that spelled the group `7.0`.
 - **Cause:** `Globs` guessed the pattern from its matches, though in S3 the command had expanded it.
-- **Fix:** `Glob` checks each folder that the pattern looked in. After a shell the guess remains: `coded/hour=7/a.csv` typed while hour 8 is
-  being written, and `coded/*/*.csv` after hour 8 was killed, give the same arguments and files.
-- **Test:** `OnePictureTest.aPatternKnowsTheFoldersInWhichItFoundNothing`.
-- **Cost:** Such a pattern is refused while an hour that it covers is being written, as the folder is.
+- **Fix:** `Glob` checks each folder that the pattern looked in. After a shell, files in one folder are refused while a folder beside it has never been finished,
+  and none has a match. Folders count as alike by their names, or if only outputs lie beside them. [A shell's glob](shells-glob-cannot-be-known.md) has what is left.
+- **Test:** `OnePictureTest.aPatternKnowsTheFoldersInWhichItFoundNothing`; `BitmapFoldersTest.aGlobThatMatchesInOneFolderDoesNotPassOverAFailedHour` and `foldersAreAlikeWhateverTheirNamesIfNothingElseLiesBesideThem`.
+- **Cost:** Such a pattern is refused while an hour that it covers is being written, as the folder is. So is a file of a day's first hour that is typed while the second is being written.

@@ -6,6 +6,7 @@ import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.TestWorkers;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -105,6 +106,47 @@ final class OwnFilesTest extends Workbench {
   }
 
   @Test
+  void aReplayIntoAMisspeltDictionaryStopsReadersOnlyIfItHadALateFile() throws Exception {
+    write("lake/in/a.txt", "ann\n");
+    workers.start(1, "--root", "lake");
+    List<Object> hour = List.of("lake/in", ALONE, "--out", "lake/out");
+    run("load", hour).succeeded();
+    cli.run("load", "misspelt", hour).failed(1, "misspelt");
+    assertThat(recordsIn("lake/out", "open")).isEmpty();
+    write("lake/in/late.txt", "bob\n");
+    cli.run("load", "misspelt", hour).failed(1, "misspelt");
+    cli.run("bitmap", "lake/out", "--out", "bits").failed(1, "incomplete");
+  }
+
+  @Test
+  void aRetryMayLeaveOutTheDamagedFileAndNoOther() throws Exception {
+    write("lake/in/a.csv", "u,n\nann,1\n");
+    workers.start(1, "--root", "lake");
+    for (List<?> way : List.of(List.of(), List.of("--on-workers"), ALONE)) {
+      List<Object> hour = List.of("lake/in", way, "--column", "u", "--out", "lake/" + way.size());
+      write("lake/in/b.csv", "u,n\nbob,1\n");
+      write("lake/in/c.csv", "u,n\n" + "cy,1\n".repeat(500_000) + "\"dee,1\n");
+      run("load", hour).failed(1, "c.csv");
+      Files.delete(folder.resolve("lake/in/b.csv"));
+      Files.delete(folder.resolve("lake/in/c.csv"));
+      run("load", hour).failed(1, "lacks 1 of its 3");
+      write("lake/in/b.csv", "u,n\nbob,1\n");
+      run("load", hour).succeeded();
+    }
+  }
+
+  @Test
+  void aPartWhoseDiskHangsEndsTheLoad() throws Exception {
+    write("lake/in/a.txt", "ann\n");
+    Files.createDirectories(folder.resolve("lake/out/_permacode/log"));
+    // Opening a pipe that nobody writes to never returns.
+    cli.launchedBy("mkfifo").run("lake/out/_permacode/log/_1").succeeded();
+    workers.start(1, "--root", "lake");
+    run("load", "lake/in", ALONE, "--out", "lake/out", "--timeout", 10).failed(1, "stood still");
+    assertThat(committedLoads()).isEmpty();
+  }
+
+  @Test
   void theFoldersFollowTheUmask() throws Exception {
     write("lake/in/a.txt", "ann\n");
     workers.start(1, "--root", "lake");
@@ -128,6 +170,16 @@ final class OwnFilesTest extends Workbench {
     assertThat(folder.resolve("coded")).isEmptyDirectory();
     under("002").run(load).failed(1, "the cluster lists 0");
     assertThat(recordsIn("coded", "open")).isNotEmpty();
+  }
+
+  @Test
+  void anHourWhoseFolderOnlyWorkersMayMakeIsMissedThoughNoneIsUp() throws Exception {
+    write("in/a.txt", "ann\n");
+    makeFolder("coded", "rwxrwxr-x");
+    run("load", "in", "--out", "coded/hour=6").succeeded();
+    under("022").run("load", dictionary, "in", ALONE, "--out", "coded/hour=7").failed(1, "lists 0");
+    Cli.Result day = cli.run("bitmap", "coded", "--out", "bits");
+    KnownIssue.expectFailure("hour-leaves-no-trace", () -> day.failed(1, "hour=7"));
   }
 
   @Test

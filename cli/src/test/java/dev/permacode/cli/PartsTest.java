@@ -154,6 +154,31 @@ final class PartsTest extends Workbench {
     run("decode", "out", "--out", "values").succeeded();
   }
 
+  @Test
+  void norIfTheyStartAtOnce() throws Exception {
+    write("zero/a.txt", "a\n");
+    write("one/a.txt", "b\n");
+    try (Running zero = part("0/2", "zero", "--timeout", 15);
+        Running one = part("1/2", "one", "--timeout", 15)) {
+      assertThat(List.of(zero.await(), one.await()))
+          .allSatisfy(result -> assertThat(result.status()).isIn(1, 3))
+          .anySatisfy(result -> result.failed(1, "a.txt belongs to"));
+    }
+    assertThat(committedLoads()).isEmpty();
+    assertThat(filesIn("out")).isEmpty();
+  }
+
+  @Test
+  void aPartThatCannotWriteTellsTheOthers() throws Exception {
+    write("disk", "no folder");
+    try (Running zero = part("0/2", write("a.txt", "a\n"))) {
+      awaitBegun("hour");
+      run("load", write("b.txt", "b\n"), "--id", "hour", "--part", "1/2", "--out", "disk/out")
+          .failed(1, "can't be written");
+      zero.await().failed(1, "disk/out");
+    }
+  }
+
   /** Writes far more than a pipe holds, so the command is copying its input when this returns. */
   private static void awaitReading(Running command) throws IOException {
     command.process().getOutputStream().write("id\n".repeat(1 << 20).getBytes(UTF_8));

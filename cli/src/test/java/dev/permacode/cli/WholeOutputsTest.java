@@ -44,7 +44,7 @@ final class WholeOutputsTest extends Workbench {
 
   @Test
   void aGlobInASharedFolderMissesNoRestatedHour() throws Exception {
-    List<String> append = List.of("--append", "--out", "coded", "--id");
+    List<String> append = List.of("--append", "--allow-copies", "--out", "coded", "--id");
     for (int hour = 9; hour <= 11; hour++) {
       run("load", write(hour + "-clicks.txt", "ann\n"), append, hour).succeeded();
     }

@@ -4,6 +4,7 @@ import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,6 +32,9 @@ abstract class ClientCommand implements Callable<Integer> {
     return () -> {};
   }
 
+  /** Tells that folder why the command has failed. */
+  void noteFailure(PermacodeException failure) {}
+
   /** Does what was asked if that needs no cluster, and returns whether it did. */
   boolean runOffline() throws IOException {
     return false;
@@ -46,7 +50,12 @@ abstract class ClientCommand implements Callable<Integer> {
     }
     try (Closeable _ = beginOutput();
         Permacode permacode = cluster.connect(clientOptions())) {
-      run(permacode);
+      try {
+        run(permacode);
+      } catch (PermacodeException e) {
+        noteFailure(e);
+        throw e;
+      }
     }
     return Exit.DONE;
   }

@@ -91,7 +91,7 @@ abstract class ColumnCommand extends DictionaryCommand {
     return List.of();
   }
 
-  private List<Target> targets(Permacode permacode) {
+  List<Target> targets(Permacode permacode) {
     return Stream.concat(
             Stream.of(new Target(name, Parallel.start(() -> dictionary(permacode)), column)),
             also().stream()

@@ -2,6 +2,7 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
@@ -25,6 +26,11 @@ abstract class FileCommand extends ColumnCommand {
   @Override
   Closeable beginOutput() throws IOException {
     return output.begin(givenId, Part.WHOLE, paths);
+  }
+
+  @Override
+  void noteFailure(PermacodeException failure) {
+    output.noteFailure(failure);
   }
 
   @Override

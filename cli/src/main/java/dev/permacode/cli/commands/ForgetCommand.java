@@ -5,6 +5,7 @@ import static dev.permacode.cli.support.Words.counted;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.pipeline.output.Forgetting;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Location;
@@ -34,14 +35,44 @@ final class ForgetCommand implements Callable<Integer> {
           "An id whose files in PATH are deleted, or whose missing parts were all in the deleted PATH.")
   @Nullable String id;
 
+  @Option(
+      names = "--reopen",
+      paramLabel = "N",
+      description =
+          "Let --revision N fill a forgotten folder again. Choose N above all that it had.")
+  @Nullable Long reopenAt;
+
   @Mixin final Printer printer = new Printer();
 
   record Report(int files, int claims, int parts) {}
+
+  record Reopened(int folders) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     UsageException.check(!paths.contains(""), "A PATH is empty.");
     Forgetting forgetting = new Forgetting(new SystemScheduler());
+    if (reopenAt == null) {
+      forget(forgetting);
+    } else {
+      reopen(forgetting, reopenAt);
+    }
+    return Exit.DONE;
+  }
+
+  private void reopen(Forgetting forgetting, long revision) throws IOException {
+    UsageException.check(id == null, "--reopen is for all ids, and takes no --id.");
+    UsageException.check(
+        revision >= 2 && revision <= Revision.MOST,
+        "--reopen is a whole number from 2, of at most 15 digits.");
+    int folders = 0;
+    for (String path : paths) {
+      folders += forgetting.reopen(Invocation.current().location(path), revision);
+    }
+    printer.print(new Reopened(folders), "Reopened %s.".formatted(counted(folders, "folder")));
+  }
+
+  private void forget(Forgetting forgetting) throws IOException, InterruptedException {
     int files = 0;
     int claims = 0;
     int parts = 0;
@@ -68,6 +99,5 @@ final class ForgetCommand implements Callable<Integer> {
                 counted(files, "missing file"),
                 parts == 0 ? "" : ", " + counted(parts, "missing part"),
                 counted(claims, "unfinished run")));
-    return Exit.DONE;
   }
 }

@@ -11,6 +11,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
@@ -91,6 +92,9 @@ final class LoadCommand extends CodingCommand {
   private boolean commitAsked;
   private CommandsNote note = CommandsNote.NONE;
 
+  /** The other parts must hear of it, and so the cluster. */
+  private @Nullable PermacodeException refusalOfOutput;
+
   LoadCommand(Exit exit) {
     this.exit = exit;
   }
@@ -130,9 +134,19 @@ final class LoadCommand extends CodingCommand {
           CommandsNote.leave(
               out, each -> output.requestOf(givenId, each), output.locationsOf(paths));
     }
-    return dryRun || ownFiles
-        ? note
-        : output.begin(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
+    try {
+      return dryRun || ownFiles ? note : output.begin(givenId, part(), paths);
+    } catch (PermacodeException e) {
+      if (part().count() == 1) {
+        throw e;
+      }
+      refusalOfOutput = e;
+      return note;
+    }
+  }
+
+  private Part part() {
+    return Objects.requireNonNullElse(givenPart, Part.WHOLE);
   }
 
   @Override
@@ -155,16 +169,20 @@ final class LoadCommand extends CodingCommand {
   }
 
   private LoadTask.Result load(Permacode permacode) throws IOException, InterruptedException {
-    Part part = Objects.requireNonNullElse(givenPart, Part.WHOLE);
+    Part part = part();
+    String id = givenId == null ? null : output.revisionOf(givenId).loadId();
+    LoadTask.Terms terms = new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun);
+    if (refusalOfOutput != null) {
+      Coding nothing = coding(Selection.of(), targets(permacode), values, kept.layout());
+      return new LoadTask(nothing, id, part, split, terms, null, this::commit)
+          .refuse(refusalOfOutput);
+    }
     return runTask(
         permacode,
         part.count() == 1 ? "stdin" : "stdin-" + part.index(),
         (selection, targets, progress) -> {
           beforeTask = Times.since(startNanos);
           Coding coding = coding(selection, targets, values, kept.layout());
-          String id = givenId == null ? null : output.revisionOf(givenId).loadId();
-          LoadTask.Terms terms =
-              new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun);
           if (ownFiles) {
             return new OwnFilesLoad(
                 Workers.of(permacode),

@@ -3,6 +3,7 @@ package dev.permacode.cli.commands;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.StandardOutput;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
@@ -55,6 +56,11 @@ final class OutputOptions {
       names = "--overwrite",
       description = "Also remove other programs' files, other ids' and whole partitions.")
   boolean overwrite;
+
+  @Option(
+      names = "--allow-copies",
+      description = "Add an input even if the folder has its bytes under another name.")
+  boolean allowCopies;
 
   /** Only to say what has taken its place. */
   @Option(names = "--replace-partitions", hidden = true)
@@ -127,7 +133,14 @@ final class OutputOptions {
     }
     folder =
         FolderOutlet.begin(place, request, locationsOf(paths), started(), new SystemScheduler());
+    folder.noteGiven(locationsOf(paths));
     return folder;
+  }
+
+  void noteFailure(PermacodeException failure) {
+    if (folder != null) {
+      folder.failedWith(failure);
+    }
   }
 
   List<Location> locationsOf(List<String> paths) {
@@ -146,6 +159,7 @@ final class OutputOptions {
     return switch (option) {
       case NO_SYNC -> noSync;
       case APPEND -> append;
+      case ALLOW_COPIES -> allowCopies;
       case OVERWRITE -> overwrite;
     };
   }

@@ -79,7 +79,7 @@ final class Glob {
     for (Location folder : skipped) {
       boolean hasMatch = read.stream().anyMatch(each -> folder.nameOf(each).isPresent());
       for (Unfinished run :
-          hasMatch ? List.<Unfinished>of() : Unfinished.in(new OutputFolder(folder))) {
+          hasMatch ? List.<Unfinished>of() : Unfinished.awaitedIn(new OutputFolder(folder))) {
         if (isAwaited.test(run)) {
           throw run.refusal();
         }

@@ -31,7 +31,10 @@ public final class Globs {
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
 
   /** A partition, a number or a date. Other folders side by side may have nothing in common. */
-  static final Pattern ONE_OF_MANY = Pattern.compile("(?s).+=.*|[0-9][0-9T_.:-]*");
+  private static final Pattern ONE_OF_MANY = Pattern.compile("(?s).+=.*|[0-9][0-9T_.:-]*");
+
+  /** Of folders between a glob's wildcards. */
+  private static final int MOST_FIXED_NAMES = 1;
 
   /** The PATHs, and the folders above them, from the PATHs up to the one that has them all. */
   private final List<Set<Location>> levels;
@@ -57,8 +60,7 @@ public final class Globs {
       throws IOException {
     this.levels = List.copyOf(levels);
     this.alone = alone;
-    // An hour is often read while the next is being written.
-    this.isAwaited = alone ? isAwaited.and(Unfinished::failed) : isAwaited;
+    this.isAwaited = isAwaited;
     named = new TreeSet<>();
     levels.get(1).forEach(each -> named.add(sortKey(each)));
     List<Location> folders = List.copyOf(levels.getLast());
@@ -81,13 +83,47 @@ public final class Globs {
     if (levels.size() >= 3) {
       globs.add(new Globs(levels, false, isAwaited));
     }
+    int fixedNames = 0;
     while (files
         && (globs.isEmpty() || !globs.getLast().chosen)
-        && ONE_OF_MANY.matcher(levels.getLast().iterator().next().name()).matches()) {
-      levels.add(parentsOf(levels.getLast()));
-      globs.add(new Globs(levels, true, isAwaited));
+        && fixedNames <= MOST_FIXED_NAMES) {
+      Location folder = levels.getLast().iterator().next();
+      Location parent = folder.parent();
+      if (parent == null) {
+        break;
+      }
+      int below = levels.size() - 2;
+      levels.add(Set.of(parent));
+      if (isOneOfMany(folder.name())
+          || Denials.ask(folder, () -> hasOnlyOutputs(parent, below, 2), false)) {
+        globs.add(new Globs(levels, true, isAwaited));
+      } else {
+        fixedNames++;
+      }
     }
     return globs;
+  }
+
+  /** Whether it has at least so many folders, and each leads to outputs within that depth. */
+  private static boolean hasOnlyOutputs(Location parent, int depth, int least) throws IOException {
+    int found = 0;
+    for (String name : parent.names()) {
+      Location inner = parent.resolve(name);
+      if (FileNames.isPlainFolder(name) && inner.isFolder()) {
+        if (!new OutputFolder(inner).hasRecords()
+            && !(depth > 0 && hasOnlyOutputs(inner, depth - 1, 1))) {
+          return false;
+        }
+        found++;
+      } else if (FileNames.isPlain(name) && FileNames.hasKnownEnding(name)) {
+        return false;
+      }
+    }
+    return found >= least;
+  }
+
+  public static boolean isOneOfMany(String folder) {
+    return ONE_OF_MANY.matcher(folder).matches();
   }
 
   private static Set<Location> parentsOf(Set<Location> locations) {
@@ -126,7 +162,7 @@ public final class Globs {
     for (Globs glob : of(selection.literals(), isAwaited)) {
       for (Unfinished skipped : glob.unfinished.values()) {
         if (glob.covers(skipped.folder().location())) {
-          throw skipped.refusal();
+          throw glob.alone ? skipped.refusalBeside() : skipped.refusal();
         }
       }
       glob.checkNoneRestated();
@@ -162,11 +198,9 @@ public final class Globs {
       names.remove(file.name());
     }
     // Hours 10 and 11 have a digit in common that their pattern need not have had.
-    for (UnaryOperator<String> blur :
-        List.<UnaryOperator<String>>of(
-            name -> name, name -> NUMBER.matcher(name).replaceAll("0"))) {
-      Predicate<String> narrowest =
-          narrowestPattern(files.stream().map(Location::name).map(blur).toList());
+    List<String> given = files.stream().map(Location::name).toList();
+    for (UnaryOperator<String> blur : List.of(UnaryOperator.<String>identity(), blurFor(given))) {
+      Predicate<String> narrowest = narrowestPattern(given.stream().map(blur).toList());
       Predicate<String> admits = name -> narrowest.test(blur.apply(name));
       if (leftOut.values().stream()
           .flatMap(Set::stream)
@@ -177,6 +211,19 @@ public final class Globs {
         }
       }
     }
+  }
+
+  /**
+   * Hides the numbers that a pattern may have left open. {@code *-clicks.csv} leaves all open. But
+   * {@code *.csv} finds renamed files too, so without such a tail only those that differ count.
+   */
+  private static UnaryOperator<String> blurFor(List<String> names) {
+    String tail = commonStart(names.stream().map(Formats::stem).map(Globs::reversed).toList());
+    String fixed = tail.matches("[0-9]*") ? commonStart(names).replaceFirst("[0-9]+\\z", "") : "";
+    return name ->
+        name.startsWith(fixed)
+            ? fixed + NUMBER.matcher(name.substring(fixed.length())).replaceAll("0")
+            : name;
   }
 
   /** With the start and the end that all of the names have. */
@@ -281,7 +328,9 @@ public final class Globs {
   /** Returns the folders of that level, in those of the level above. */
   private List<Location> visit(List<Location> parents, int level) throws IOException {
     Set<Location> given = levels.get(level);
-    Predicate<String> isAlike = likenessTo(given, level == 0);
+    boolean isAmongOutputs =
+        alone && level == levels.size() - 2 && !isOneOfMany(given.iterator().next().name());
+    Predicate<String> isAlike = isAmongOutputs ? _ -> true : likenessTo(given, level == 0);
     List<Location> found = new ArrayList<>();
     for (Location parent : parents) {
       if (alone && chosen) {
@@ -290,8 +339,10 @@ public final class Globs {
       boolean isNamed = levels.get(level + 1).contains(parent);
       if (!isNamed) {
         for (Unfinished run :
-            ask(() -> Unfinished.in(new OutputFolder(parent)), List.<Unfinished>of())) {
-          if (isAwaited.test(run)) {
+            ask(() -> Unfinished.awaitedIn(new OutputFolder(parent)), List.<Unfinished>of())) {
+          // A folder that is only being written again had no match when it was whole.
+          if (isAwaited.test(run)
+              && (!alone || run.failed() || run.folder().manifestFiles().isEmpty())) {
             unfinished.put(parent.toString(), run);
           }
         }

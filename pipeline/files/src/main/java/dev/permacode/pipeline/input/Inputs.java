@@ -202,8 +202,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     String name = source.location().name();
     if (source.sizeBytes() == 0 && !FileNames.hasKnownEnding(file.name()) && !name.contains(".")) {
       // On MinIO an empty object hides the folder of its name from every listing.
-      return source.firstSeen().kind() == Location.Kind.FILE
-          && !Globs.ONE_OF_MANY.matcher(name).matches();
+      return source.firstSeen().kind() == Location.Kind.FILE && !Globs.isOneOfMany(name);
     }
     if (source.sizeBytes() > 0 || !Formats.needsBytes(file.name())) {
       return false;

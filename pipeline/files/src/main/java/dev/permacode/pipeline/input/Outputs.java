@@ -333,8 +333,11 @@ final class Outputs {
    * @param part a writer that passes on only its own part needs no other
    */
   void checkWhole(Part part) throws IOException {
-    if (!unfinished.isEmpty()) {
-      throw unfinished.getFirst().refusal();
+    for (Unfinished run : unfinished) {
+      // Whoever reads nothing but forgotten folders expects them to be filled again.
+      if (listings.isEmpty() || !run.isShutOut()) {
+        throw run.refusal();
+      }
     }
     Map<Location, List<Manifest>> byFolder = new LinkedHashMap<>();
     for (Placed placed : jobs) {

@@ -2,6 +2,8 @@ package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
@@ -13,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -41,6 +42,25 @@ public record Unfinished(
     return writer.equals(writerOf(command, folder.location()));
   }
 
+  /** Whether it can write nothing, as its folder has been forgotten and not reopened. */
+  boolean isShutOut() throws IOException {
+    LogEntry.State state = folder.head().state();
+    return !Job.sumsUp(command)
+        && (state.isClosed() || folder.manifestFiles().isEmpty())
+        && new Floors().closing(folder.location(), state).isPresent();
+  }
+
+  /** Those that count beside other folders' files. */
+  static List<Unfinished> awaitedIn(OutputFolder folder) throws IOException {
+    List<Unfinished> runs = new ArrayList<>();
+    for (Unfinished run : in(folder)) {
+      if (!run.isShutOut()) {
+        runs.add(run);
+      }
+    }
+    return runs;
+  }
+
   static List<Unfinished> in(OutputFolder folder) throws IOException {
     List<Unfinished> runs = new ArrayList<>(claimsIn(folder));
     List<Note> notes = folder.hasRecords() ? folder.notes() : List.of();
@@ -57,9 +77,12 @@ public record Unfinished(
         notes.stream()
             .collect(Collectors.groupingBy(Note::run, TreeMap::new, Collectors.toList()))
             .values()) {
-      Note last = Collections.max(ofRun, Comparator.comparingInt(Note::serial));
+      Note last =
+          Collections.max(
+              ofRun, Comparator.comparingLong(Note::revision).thenComparingInt(Note::serial));
       if (last.serial() != Note.FAILED
           && last.revision() >= Math.max(floor, revisions.getOrDefault(last.idDigest(), 0L))
+          && !isReplay(last, last.depth() == 0 ? ofRun : folder.above(last.depth()).notes())
           && !(ofRun.size() == 1 && hasFinished(folder, last))) {
         runs.add(
             new Unfinished(
@@ -80,14 +103,14 @@ public record Unfinished(
    * published everything, a run has at least two notes in its DIR.
    */
   private static boolean hasFinished(OutputFolder folder, Note note) throws IOException {
-    Location dir = folder.location();
-    for (int up = 0; up < note.depth(); up++) {
-      dir = Objects.requireNonNullElse(dir.parent(), dir);
-    }
-    OutputFolder top = new OutputFolder(dir);
+    OutputFolder top = folder.above(note.depth());
     return hasManifestOf(note, folder)
         && (note.depth() == 0 || hasManifestOf(note, top))
         && top.notes().stream().filter(other -> other.run().equals(note.run())).count() < 2;
+  }
+
+  private static boolean isReplay(Note note, List<Note> inTop) {
+    return inTop.contains(note.at(0, Note.REPLAY));
   }
 
   private static boolean hasManifestOf(Note note, OutputFolder folder) throws IOException {
@@ -127,5 +150,11 @@ public record Unfinished(
 
   PermacodeException refusal() {
     return Outputs.incomplete(folder.location(), reason());
+  }
+
+  PermacodeException refusalBeside() {
+    return PermacodeException.invalid(
+        refusal().getMessage()
+            + " A shell's glob may have passed over it. If it is not meant, name the folder that is.");
   }
 }

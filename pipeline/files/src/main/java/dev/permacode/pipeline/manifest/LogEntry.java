@@ -110,12 +110,13 @@ public record LogEntry(
       return withLost(left);
     }
 
-    public boolean wasForgotten() {
+    /** Any run may be a retry of what was deleted, so it takes none until a user reopens it. */
+    public boolean isClosed() {
       return forgotten.orElse(false);
     }
 
-    public State withForgotten(boolean was) {
-      return new State(floor, owner, marks, excusedParts, lost, Optional.of(was), startedMicros);
+    public State withClosed(boolean is) {
+      return new State(floor, owner, marks, excusedParts, lost, Optional.of(is), startedMicros);
     }
 
     public State startedAt(long micros) {

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Nothing tells whether the run is still alive.
  *
  * @param depth of the folder below the run's DIR
- * @param serial {@link #FIRST}, {@link #FAILED}, {@link #LISTED}, or the number of the survey that
- *     it follows
+ * @param serial the number of the survey that it follows, or one of the constants
  * @param madeFolders how many, from DIR upwards, were made before it was known who may read them
  * @param files how many the run had when it went to commit or publish them; or else 0
  * @param label the id, if that is fit for a file's name; or else empty
@@ -38,13 +37,20 @@ public record Note(
   /** Only says which inputs the run has found. */
   public static final int LISTED = -2;
 
+  /** Only says which PATHs the run was given. */
+  public static final int GIVEN = -3;
+
+  /** Says that the folder has a file for each of the run's inputs, so that nobody need wait. */
+  public static final int REPLAY = -4;
+
   /**
    * The text of some of a run's notes in its DIR, which tells its retry from other runs.
    *
    * @param startedMicros when a {@code bitmap} or {@code export} started, by its own clock; or 0
    * @param paths a digest of its PATHs, if it has listed them
    * @param names of its files below DIR. A {@link #LISTED} note, which anyone may read, has
-   *     digests.
+   *     digests. So has a {@link #GIVEN} note of the PATHs, and a {@link #FAILED} one of the inputs
+   *     at fault.
    */
   public record Work(int parts, long startedMicros, String paths, List<String> names) {}
 
@@ -68,6 +74,10 @@ public record Note(
   public Note at(int newDepth, int newSerial, int newFiles) {
     return new Note(
         command, revision, idDigest, part, newDepth, run, newSerial, madeFolders, newFiles, label);
+  }
+
+  public Note atRevision(long number) {
+    return new Note(command, number, idDigest, part, depth, run, serial, madeFolders, files, label);
   }
 
   /** Null for any other name. */

@@ -60,6 +60,20 @@ public record OutputFolder(Location location) {
     Json.prepare(Manifest.Stored.class);
   }
 
+  /** The DIR that it is so far below. */
+  public OutputFolder above(int depth) {
+    Location top = location;
+    for (int up = 0; up < depth; up++) {
+      top = Objects.requireNonNullElse(top.parent(), top);
+    }
+    return new OutputFolder(top);
+  }
+
+  /** Its empty files' names tell which manifests have inputs of which sizes. */
+  public Location sizes() {
+    return area("sizes");
+  }
+
   private Location area(String name) {
     return location.resolve(RECORDS).resolve(name);
   }
@@ -96,6 +110,11 @@ public record OutputFolder(Location location) {
   public long lastNumber() throws IOException {
     List<Long> numbers = numbers();
     return numbers.isEmpty() ? 0 : numbers.getLast();
+  }
+
+  /** Not so if an entry came just after the others had been deleted. */
+  public boolean hasWholeLog() throws IOException {
+    return numbers().contains(1L);
   }
 
   public Head head() throws IOException {
@@ -137,13 +156,19 @@ public record OutputFolder(Location location) {
     return false;
   }
 
-  /** Of all the manifests that its log has published, or 0. It reads every entry. */
-  public long highestRevisionEver() throws IOException {
+  /**
+   * Of the manifests that its log has published for one id, or all if the digest is empty; or 0. It
+   * reads every entry.
+   */
+  public long highestRevisionEver(String idDigest) throws IOException {
     long highest = 0;
     for (long number : numbers()) {
       for (String file : entry(number).manifests().keySet()) {
         ManifestName name = ManifestName.parse(file);
-        highest = Math.max(highest, name == null ? 0 : name.revision());
+        highest =
+            Math.max(
+                highest,
+                name == null || !name.idDigest().startsWith(idDigest) ? 0 : name.revision());
       }
     }
     return highest;
@@ -216,11 +241,7 @@ public record OutputFolder(Location location) {
 
   /** The folder whose note that file is. */
   public static OutputFolder ofNote(Location file) {
-    Location folder = file;
-    for (int up = 0; up < 3; up++) {
-      folder = Objects.requireNonNullElse(folder.parent(), folder);
-    }
-    return new OutputFolder(folder);
+    return new OutputFolder(file).above(3);
   }
 
   public static String draftName(String run, int serial) {

@@ -3,8 +3,8 @@ package dev.permacode.pipeline.output;
 import static dev.permacode.pipeline.output.Request.Option.APPEND;
 import static dev.permacode.pipeline.output.Request.Option.OVERWRITE;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.input.Floors;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -56,17 +56,15 @@ final class Change {
 
   final List<String> drafts;
   final List<Note> endedNotes;
+  final Advice advice;
+  final Names names;
 
   private final Request request;
   private final LogWriter writer;
   private final Revision revision;
   private final Destinations destinations;
   private final List<Note> notes;
-  private final Names names;
   private final long startedMicros;
-
-  /** Whether the folder is no longer to count as forgotten once the run has written to it. */
-  private final boolean reopens;
 
   /** The files of the manifests that go, whether or not the run writes them again. */
   private final Set<String> replacedFiles = new HashSet<>();
@@ -94,14 +92,11 @@ final class Change {
     folder = target.folder();
     revision = request.revision();
     LogEntry.State state = head.state();
+    advice = new Advice(request, destinations.at("").folder(), folder, head);
     names = new Names(request, destinations, target, state);
     boolean isAtFloor = revision.number() == state.floor();
     boolean isOwner = isAtFloor && state.owner().equals(Optional.of(revision.id()));
     takes = !request.has(APPEND) && !isOwner;
-    reopens =
-        state.wasForgotten()
-            && target.below().isEmpty()
-            && (takes || (!request.forgets() && hasOnlyItsLog(folder)));
     if (head.number() == 0) {
       Adoption.checkNotNeeded(folder);
       if (target.below().isEmpty()) {
@@ -109,13 +104,13 @@ final class Change {
         Adoption.checkNoneAbove(folder.location());
       }
     }
-    if (revision.number() < state.floor()) {
-      throw outranked(folder.location(), state);
-    } else if (takes && isAtFloor && state.owner().isPresent()) {
-      throw ofAnotherId(state.owner().get());
+    if (request.addsRows() && (target.below().isEmpty() || !target.files().isEmpty())) {
+      checkFloors(floors);
     }
-    if (!request.sumsUp() && !request.forgets()) {
-      checkFloors(floors, isOwner);
+    if (revision.number() < state.floor()) {
+      throw advice.outranked(state.floor());
+    } else if (takes && isAtFloor && state.owner().isPresent()) {
+      throw advice.ofAnotherId(state.owner().get());
     }
     judgeManifests();
     replaced.values().forEach(manifest -> replacedFiles.addAll(manifest.files().keySet()));
@@ -159,26 +154,16 @@ final class Change {
         .filter(note -> note.part() != request.part().index() && !endedNotes.contains(note));
   }
 
-  private void checkFloors(Floors floors, boolean isOwner) throws IOException {
-    // A straggler's own log would refuse it, unless that is the one that was deleted.
-    boolean isUnknown = head.state().wasForgotten() && !isOwner;
+  private void checkFloors(Floors floors) throws IOException {
+    Optional<Floors.Above> closed = floors.closing(folder.location(), head.state());
+    if (closed.isPresent()) {
+      throw advice.closed(closed.get());
+    }
     for (Floors.Above above : floors.above(folder.location())) {
-      if (revision.number() < above.state().floor()
-          && (target.below().isEmpty() || !target.files().isEmpty())) {
-        throw outranked(above.folder(), above.state());
+      if (Math.max(revision.number(), head.state().floor()) < above.state().floor()) {
+        throw advice.belowFloorOf(above);
       }
-      isUnknown |= above.state().wasForgotten() && !folder.hasEverHad("");
     }
-    if (isUnknown && target.below().isEmpty()) {
-      needOverwrite(
-          folder
-              + " was deleted and forgotten, perhaps at this revision, and this would fill it again");
-    }
-  }
-
-  /** Then its floor is above every id's revision. Else a new id may be a restated one's retry. */
-  private static boolean hasOnlyItsLog(OutputFolder forgotten) throws IOException {
-    return forgotten.manifestNames("").isEmpty() && forgotten.hasEverHad("");
   }
 
   private void judgeManifests() throws IOException {
@@ -221,7 +206,7 @@ final class Change {
     if (request.part().count() > 1 && part.isPresent()) {
       Manifest other = folder.read(part.get());
       if (other.listing() != destinations.listing()) {
-        throw needsRevision(
+        throw advice.needsRevision(
             "%s holds %s, which shared out other files".formatted(folder, other.job()));
       }
     }
@@ -237,13 +222,13 @@ final class Change {
 
   private void judge(ManifestName name) throws IOException {
     if (name.revision() > revision.number()) {
-      throw outranked(name.revision());
+      throw advice.outranked(name.revision());
     } else if (name.revision() < revision.number()) {
       Manifest manifest = folder.read(name);
       checkMayReplace(manifest);
       replaced.put(name, manifest);
     } else if (!name.idDigest().equals(revision.idDigest())) {
-      throw ofAnotherId(folder.read(name).revised().revision().id());
+      throw advice.ofAnotherId(folder.read(name).revised().revision().id());
     } else if (name.part().count() != request.part().count()
         || name.part().equals(request.part())) {
       Manifest manifest = folder.read(name);
@@ -259,7 +244,7 @@ final class Change {
     if (!isOwn(name) && !takes && (request.has(APPEND) || !isLower)) {
       return;
     } else if (name.revision() > revision.number()) {
-      throw outranked(name.revision());
+      throw advice.outranked(name.revision());
     } else if (!isLower) {
       if (isOwn(name)
           && name.part().count() == request.part().count()
@@ -270,7 +255,7 @@ final class Change {
       lacking.removeAll(target.files().keySet());
       folder.retiredAmong(lacking).forEach(lacking::remove);
       if (!isOwn(name) || !lacking.isEmpty()) {
-        throw needsRevision(
+        throw advice.needsRevision(
             "%s is kept for another run, which has no manifest yet for %s"
                 .formatted(folder, lost.files().isEmpty() ? "its files" : describe(lost.files())));
       }
@@ -319,13 +304,14 @@ final class Change {
 
   private void checkOnlyAddsTo(Manifest own) throws IOException {
     if (request.sumsUp()) {
-      throw outranked(revision.number());
+      throw advice.outranked(revision.number());
     } else if (own.job().command().equals(Forgetting.COMMAND)) {
       return;
     } else if (own.job().parts() != request.part().count()) {
-      throw needsRevision("%s holds %s, with another number of parts".formatted(folder, own.job()));
+      throw advice.needsRevision(
+          "%s holds %s, with another number of parts".formatted(folder, own.job()));
     } else if (!own.job().worksLike(destinations.job())) {
-      throw needsRevision(
+      throw advice.needsRevision(
           "%s holds %s, which had another command, dictionary or options"
               .formatted(folder, own.job()));
     }
@@ -339,7 +325,7 @@ final class Change {
         || now == null
         || then.whole() != now.whole()
         || !then.fingerprint().equals(now.fingerprint())) {
-      throw needsRevision(
+      throw advice.needsRevision(
           "%s is from an earlier run, %s"
               .formatted(
                   folder.location().resolve(name),
@@ -371,7 +357,7 @@ final class Change {
           "%s was forgotten or restated, and its name is not used again. Leave out its input,"
                   .formatted(folder.location().resolve(retired.getFirst()))
               + " give that another name, or bring it back with --revision %d."
-                  .formatted(nextRevision()));
+                  .formatted(advice.nextRevision()));
     }
   }
 
@@ -425,9 +411,6 @@ final class Change {
               .withNoMarks()
               .startedAt(startedMicros);
     }
-    if (reopens) {
-      state = state.withForgotten(false);
-    }
     for (Origin origin : manifest.origins()) {
       state = state.having(origin);
     }
@@ -443,10 +426,14 @@ final class Change {
         Optional.of(new TreeMap<>(checksums)));
   }
 
-  /** Of loads whose other parts lie in other folders, where readers would miss these. */
+  /**
+   * Of loads whose other parts may stay, and have readers miss these: in other folders, or here if
+   * a backfill's part has no file for this one.
+   */
   private List<String> partsThatLeave() {
     return replaced.values().stream()
-        .filter(manifest -> !manifest.equals(earlier) && manifest.revised().below().isEmpty())
+        .filter(manifest -> !manifest.equals(earlier) || !target.below().isEmpty())
+        .filter(manifest -> manifest.revised().below().isEmpty())
         .map(Manifest::job)
         .collect(Collectors.groupingBy(Job::wholeKey))
         .values()
@@ -454,58 +441,6 @@ final class Change {
         .filter(parts -> parts.size() < parts.getFirst().parts())
         .flatMap(parts -> parts.stream().map(job -> job.partKey(job.part())))
         .toList();
-  }
-
-  private PermacodeException outranked(Location where, LogEntry.State state) throws IOException {
-    return request.sumsUp() || (where.equals(folder.location()) && !state.wasForgotten())
-        ? outranked(state.floor())
-        : Refusal.of(
-            "%s has been restated or forgotten, with all below it: it is at revision %d, and this is revision %d."
-                    .formatted(where, state.floor(), revision.number())
-                + " If these rows belong there, give --revision %d%s."
-                    .formatted(
-                        state.floor(),
-                        state.wasForgotten() && target.below().isEmpty()
-                            ? " and --overwrite"
-                            : ""));
-  }
-
-  private PermacodeException outranked(long other) throws IOException {
-    if (request.sumsUp()) {
-      return Refusal.overtaken(folder);
-    }
-    // Readers will wait for a new id, and no other ends that.
-    boolean isNew =
-        request.has(APPEND) && !destinations.at("").folder().hasEverHad(revision.idDigest());
-    return Refusal.of(
-        "%s has been restated or forgotten: it is at revision %d, and this is revision %d."
-                .formatted(folder, other, revision.number())
-            + " To add late files, give --append, %s --id and --revision %d."
-                .formatted(isNew ? "the same" : "a new", other)
-            + " To replace %s in --out, give --revision %d."
-                .formatted(request.has(APPEND) ? "this id's files" : "everything", nextRevision()));
-  }
-
-  private PermacodeException ofAnotherId(String id) throws IOException {
-    return needsRevision(
-        "%s holds revision %d of %s"
-            .formatted(
-                folder, revision.number(), id.isEmpty() ? "a run with no id" : "--id " + id));
-  }
-
-  private PermacodeException needsRevision(String cause) throws IOException {
-    return Refusal.of(withAdvice(cause));
-  }
-
-  String withAdvice(String cause) throws IOException {
-    return "%s. If these are more rows, give --append and a new --id. To replace what is there, give"
-            .formatted(cause)
-        + " --revision %d.".formatted(nextRevision());
-  }
-
-  private long nextRevision() throws IOException {
-    String id = request.has(APPEND) ? revision.idDigest() : "";
-    return 1 + Math.max(revision.number(), highestRevision(folder, head, id));
   }
 
   /** Of the folder's floor, and of one id's manifests, or all if the digest is empty. */

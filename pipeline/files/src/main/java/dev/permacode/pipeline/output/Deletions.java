@@ -3,6 +3,8 @@ package dev.permacode.pipeline.output;
 import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.pipeline.input.FileNames;
+import dev.permacode.pipeline.input.Floors;
+import dev.permacode.pipeline.input.Globs;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
@@ -62,7 +64,7 @@ final class Deletions {
     Location parent = real.parent();
     if (!real.isFolder() && parent != null && hasHad(new OutputFolder(parent), real.name())) {
       forgotten += forgetIn(new OutputFolder(parent), real.name(), 0);
-    } else if (parent != null && !folders.contains(real) && mayHaveBeenAnOutput(real)) {
+    } else if (parent != null && !partitions.containsKey(real) && mayHaveBeenAnOutput(real)) {
       // It may have held more than the partitions that are named above.
       itself = forgetIn(new OutputFolder(real), null, leastRevision(real, 1, floors));
     }
@@ -93,14 +95,39 @@ final class Deletions {
   private static boolean mayHaveBeenAnOutput(Location gone) throws IOException {
     OutputFolder parent = new OutputFolder(Objects.requireNonNull(gone.parent()));
     return !FileNames.hasKnownEnding(gone.name())
+        && !isPattern(gone)
+        // An empty one of any other name may be a whole table, whose next day is yet to come.
+        && (!gone.isFolder() || Globs.isOneOfMany(gone.name()))
         && !isRecorded(gone)
         && (parent.hasRecords() || !Destinations.outputFoldersBelow(parent.location()).isEmpty());
+  }
+
+  /** A shell passes one on as it is once its matches have been deleted. */
+  static boolean isPattern(Location gone) throws IOException {
+    Location parent = gone.parent();
+    return gone.status() == null
+        && (gone.name().matches("(?s).*[*?\\[].*") || (parent != null && isPattern(parent)));
+  }
+
+  /** Whether it is not there, or has nothing but empty folders. */
+  static boolean isEmptied(Location path) throws IOException {
+    if (!path.isFolder()) {
+      return path.status() == null;
+    }
+    Location real = path.real();
+    for (String name : real.names()) {
+      Location inner = real.resolve(name);
+      if (!inner.real().equals(inner) || !isEmptied(inner)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether a run that would write the path again meets a record of it. */
   static boolean isRecorded(Location path) throws IOException {
     Location parent = path.real().parent();
-    return path.status() != null
+    return !isEmptied(path)
         || (parent != null
             && !new OutputFolder(parent).retiredAmong(Set.of(path.name())).isEmpty());
   }
@@ -192,7 +219,7 @@ final class Deletions {
     for (Manifest manifest : manifests) {
       Manifest.Revised place = manifest.revised();
       if (manifest.job().parts() > 1
-          && Destinations.topOf(folder, Destinations.depthOf(place.below())).notes().stream()
+          && folder.above(Destinations.depthOf(place.below())).notes().stream()
               .anyMatch(note -> note.idDigest().equals(place.revision().idDigest()))) {
         return true;
       }
@@ -217,9 +244,11 @@ final class Deletions {
     if (gone.isAll) {
       long highest = Math.max(revisionAbove, Change.highestRevision(folder, head, ""));
       if (gone.manifests.isEmpty()) {
-        highest = Math.max(highest, folder.highestRevisionEver());
+        long ever = folder.highestRevisionEver("");
+        highest = Math.max(highest, ever);
+        state = state.withClosed(state.isClosed() || ever == 0 || !folder.hasWholeLog());
       }
-      state = state.raisedTo(highest + 1, Optional.empty()).withForgotten(gone.manifests.isEmpty());
+      state = state.raisedTo(highest + 1, Optional.empty());
     }
     return new LogEntry(
         writer.run,

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Job;
@@ -15,7 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -121,21 +122,21 @@ final class Destinations {
         below.isEmpty() ? top : top.resolve(below.substring(0, below.length() - 1)));
   }
 
-  /** The DIR that the folder is so far below. */
-  static OutputFolder topOf(OutputFolder folder, int depth) {
-    Location top = folder.location();
-    for (int up = 0; up < depth; up++) {
-      top = Objects.requireNonNullElse(top.parent(), top);
-    }
-    return new OutputFolder(top);
-  }
-
   /** Null if the run has no file of that name, or makes it of more than one input. */
   Manifest.@Nullable Input inputOf(Folder folder, String name) {
     Integer index = folder.files.get(name);
     return index == null
         ? null
         : plan.fingerprintOf(index).map(input -> input.given(input.ofContent())).orElse(null);
+  }
+
+  /** The one input of that file, if it has just one. */
+  Optional<Source> sourceOf(int file) {
+    return plan.fingerprintOf(file).map(input -> input.file().source());
+  }
+
+  int fileCount() {
+    return names.size();
   }
 
   boolean isInput(Location file) throws IOException {

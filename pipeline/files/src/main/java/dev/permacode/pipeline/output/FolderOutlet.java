@@ -9,16 +9,15 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.input.FileNames;
+import dev.permacode.pipeline.input.Floors;
 import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.input.Unfinished;
-import dev.permacode.pipeline.manifest.Manifest;
-import dev.permacode.pipeline.manifest.ManifestName;
+import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
-import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
@@ -59,8 +58,10 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** How many it has created, or may have. */
   final AtomicInteger entries = new AtomicInteger();
 
-  /** The names of its inputs, once it has found them. */
-  private @Nullable List<String> listed;
+  /** Once it has found them. */
+  @Nullable Inputs inputs;
+
+  private boolean isReplay;
 
   private FolderOutlet(Location folder, Request given, Instant started, Scheduler scheduler)
       throws IOException {
@@ -87,6 +88,12 @@ public final class FolderOutlet implements Outlet, Closeable {
             request.part().count(),
             startedMicros,
             found);
+    if (isThere && request.has(APPEND)) {
+      long floor = top.head().state().floor();
+      if (request.revision().number() < floor && wouldBeMissed()) {
+        notes.writeAtFloor(floor);
+      }
+    }
     flushFirstNote();
   }
 
@@ -187,6 +194,21 @@ public final class FolderOutlet implements Outlet, Closeable {
     return selection.readBy(Unfinished.writerOf(request.command(), top.location().real()));
   }
 
+  /** Holds a retry to these PATHs, should the run end before it has listed them. */
+  public void noteGiven(List<Location> paths) {
+    try {
+      List<String> reals = new ArrayList<>();
+      for (Location path : paths) {
+        reals.add(path.real().toString());
+      }
+      if (request.addsRows() && request.part().count() == 1) {
+        despiteInterrupt(notes::writeGiven, reals);
+      }
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
   /** For a run that may not write here, so that no reader is to wait for it. */
   public void withdraw() throws IOException {
     despiteInterrupt(notes::withdraw, writer);
@@ -203,10 +225,14 @@ public final class FolderOutlet implements Outlet, Closeable {
         throw e;
       }
       // Readers pass over a note that is below the floor.
-      long revision = Math.max(request.revision().number(), top.head().state().floor());
-      throw PermacodeException.invalid(
-          "%s Readers will wait for these rows (if they are not wanted, run: permacode forget %s)."
-              .formatted(e.getMessage(), notes.leaveGap(request.at(revision).revision(), writer)));
+      LogEntry.State state = top.head().state();
+      long revision = Math.max(request.revision().number(), state.floor());
+      Location gap = notes.leaveGap(request.at(revision).revision(), writer);
+      throw new Floors().closing(top.location(), state).isPresent()
+          ? e
+          : PermacodeException.invalid(
+              "%s Readers will wait for these rows (if they are not wanted, run: permacode forget %s)."
+                  .formatted(e.getMessage(), gap));
     } catch (IOException e) {
       throw unwritable(e);
     }
@@ -214,7 +240,7 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   /** Whether it is a new hour, and not a straggler, or a slip that must not stop a sound folder. */
   private boolean wouldBeMissed() throws IOException {
-    if (request.sumsUp() || request.forgets()) {
+    if (!request.addsRows()) {
       return false;
     } else if (top.lastNumber() == 0) {
       return top.location().names().stream().allMatch(OutputFolder::isBookkeeping);
@@ -224,36 +250,33 @@ public final class FolderOutlet implements Outlet, Closeable {
         && !top.hasEverHad(request.revision().idDigest());
   }
 
-  /** Whether its id and revision have a file for each of its inputs, so that it could add none. */
-  private boolean isOnlyAReplay() throws IOException {
-    if (listed == null) {
-      return false;
-    }
-    Revision revision = request.revision();
-    Set<String> lacking = new HashSet<>();
-    Set<String> folders = new HashSet<>(Set.of(""));
-    for (String name : listed) {
-      String below = Manifest.folderOf(name);
-      folders.add(below);
-      lacking.add(below + revision.nameFor(name.substring(below.length())));
-    }
-    boolean hasFinished = false;
-    for (String below : folders) {
-      OutputFolder folder = Destinations.folderAt(top.location(), below);
-      for (ManifestName name : folder.manifestNames(revision.idDigest())) {
-        if (name.revision() == revision.number()) {
-          hasFinished |= below.isEmpty() && name.part().equals(request.part());
-          folder.read(name).files().keySet().forEach(file -> lacking.remove(below + file));
-        }
+  /** For a run that has ended so. Whoever puts right what it blames may change that input. */
+  public void failedWith(PermacodeException failure) {
+    try {
+      if (failure.kind() == PermacodeException.Kind.INVALID && !notes.areWithdrawn()) {
+        despiteInterrupt(this::noteBlame, String.valueOf(failure.getMessage()));
       }
+    } catch (IOException soARetryNeedsEveryInput) {
+      failure.addSuppressed(soARetryNeedsEveryInput);
     }
-    return hasFinished && lacking.isEmpty();
+  }
+
+  private void noteBlame(String message) throws IOException {
+    if (inputs == null) {
+      notes.withdrawGiven();
+    } else {
+      notes.writeAtFault(
+          inputs.files().stream()
+              .filter(file -> file.isNamedIn(message))
+              .map(InputFile::name)
+              .toList());
+    }
   }
 
   private void giveUp(Notes left) throws IOException {
     if (!left.areWithdrawn()) {
       left.markFailed();
-      if (entries.get() == 0 && (request.forgets() || isOnlyAReplay())) {
+      if (entries.get() == 0 && (request.forgets() || isReplay)) {
         var _ = left.withdraw(writer);
       }
     }
@@ -341,13 +364,20 @@ public final class FolderOutlet implements Outlet, Closeable {
                 + " Rename the file, or add --hidden read.");
       }
     }
-    noteInputs(inputs.selection().digestAsGiven(), List.copyOf(byName.keySet()));
+    noteInputs(inputs);
   }
 
-  void noteInputs(String paths, List<String> names) {
-    listed = names;
+  private void noteInputs(Inputs found) throws IOException {
+    inputs = found;
+    String paths = found.selection().digestAsGiven();
     try {
-      notes.writeListed(paths, names);
+      isReplay =
+          Replays.hasFinished(top.location(), request)
+              && Replays.hasAll(top.location(), request, found.files());
+      if (isReplay) {
+        notes.writeReplay();
+      }
+      notes.writeListed(paths, found.files().stream().map(InputFile::name).toList());
     } catch (IOException e) {
       throw unwritable(e);
     }

@@ -92,10 +92,10 @@ final class LogWriter {
     }
     LogEntry.State state = head.state().withLost(lost);
     if (!lost.isEmpty()) {
-      // Only an entry that was on its way while the folder was deleted and forgotten lowers a
-      // floor.
+      // Only an entry that was on its way while the folder was deleted undoes what forget did.
       LogEntry.State before = folder.stateBefore(head.number());
-      if (before.floor() > state.floor()) {
+      if (before.floor() > state.floor()
+          || (before.isClosed() && !state.isClosed() && !manifests.isEmpty())) {
         var _ =
             folder.createEntryAfter(
                 head.number(), LogEntry.setting(run, before), Audience.EVERYONE);

@@ -41,8 +41,8 @@ final class LostParts {
     Location gone = path.real();
     Location parent = gone.parent();
     boolean isGone =
-        path.status() == null
-            || (path.isFolder() && new OutputFolder(path).head().state().wasForgotten());
+        Deletions.isEmptied(path)
+            || (path.isFolder() && new OutputFolder(path).head().state().isClosed());
     if (!isGone || parent == null) {
       return 0;
     }

@@ -25,6 +25,7 @@ final class Names {
   private final OutputFolder folder;
   private final LogEntry.State state;
   private @Nullable Map<String, Manifest> writers;
+  private @Nullable Set<String> inFolder;
 
   Names(
       Request request,
@@ -71,12 +72,19 @@ final class Names {
     Map<String, String> added = new HashMap<>();
     target.files().keySet().forEach(name -> added.put(Revision.nameBefore(name), name));
     replaced.forEach(name -> added.remove(Revision.nameBefore(name)));
-    for (String other : added.isEmpty() ? Set.<String>of() : folder.location().names()) {
+    for (String other : added.isEmpty() ? Set.<String>of() : inFolder()) {
       String own = added.get(Revision.nameBefore(other));
       if (own != null) {
         checkIsNobodys(other, own);
       }
     }
+  }
+
+  Set<String> inFolder() throws IOException {
+    if (inFolder == null) {
+      inFolder = folder.location().names();
+    }
+    return inFolder;
   }
 
   private void checkIsNobodys(String name, String own) throws IOException {

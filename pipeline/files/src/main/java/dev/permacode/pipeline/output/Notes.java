@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.output;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.pipeline.manifest.Job;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +43,7 @@ final class Notes {
   private final Set<String> earlierRuns;
 
   private final Map<Note, Optional<Note.Work>> works = new ConcurrentHashMap<>();
+  private List<String> given = List.of();
   private Note.@Nullable Work listing;
 
   /** Writes the first one. */
@@ -73,17 +76,49 @@ final class Notes {
     write(folder, first.at(depth, serials.incrementAndGet()), audience);
   }
 
-  /** From here on, a run of quite other inputs can't stand in for this one. */
-  void writeListed(String paths, List<String> names) throws IOException {
-    listing =
-        new Note.Work(
-            parts, startedMicros, paths, names.stream().map(name -> Job.digestOf(name)).toList());
-    Note note = first.at(0, Note.LISTED);
-    written.add(new Placed(top, note));
-    top.write(note, listing, Audience.EVERYONE);
+  /** Until it has listed them, only a run with these PATHs can stand in for this one. */
+  void writeGiven(List<String> realPaths) throws IOException {
+    given = writeDigests(Note.GIVEN, "", realPaths).names();
   }
 
-  /** From here on, a run that lacks one of these files can't. */
+  List<String> given() {
+    return given;
+  }
+
+  void withdrawGiven() throws IOException {
+    top.fileOf(first.at(0, Note.GIVEN)).delete();
+  }
+
+  /** From here on, only a run with these inputs can. */
+  void writeListed(String paths, List<String> names) throws IOException {
+    listing = writeDigests(Note.LISTED, paths, names);
+  }
+
+  /** A retry may leave these inputs out. */
+  void writeAtFault(List<String> names) throws IOException {
+    var _ = writeDigests(Note.FAILED, "", names);
+  }
+
+  /** Readers heed no note that is below their folder's floor. */
+  void writeAtFloor(long floor) throws IOException {
+    write(top, first.atRevision(floor), Audience.EVERYONE);
+  }
+
+  void writeReplay() throws IOException {
+    write(top, first.at(0, Note.REPLAY), Audience.EVERYONE);
+  }
+
+  private Note.Work writeDigests(int serial, String paths, List<String> names) throws IOException {
+    Note.Work work =
+        new Note.Work(
+            parts, startedMicros, paths, names.stream().map(name -> Job.digestOf(name)).toList());
+    Note note = first.at(0, serial);
+    written.add(new Placed(top, note));
+    top.write(note, work, Audience.EVERYONE);
+    return work;
+  }
+
+  /** From here on, no fault of an input excuses a run that lacks one of these files. */
   void writeCommitting(List<String> names, Audience audience) throws IOException {
     Note note = first.at(0, serials.incrementAndGet(), names.size());
     written.add(new Placed(top, note));
@@ -167,14 +202,17 @@ final class Notes {
   /** Deletes them, DIR's last. Returns the folders that they were in. */
   Set<OutputFolder> withdraw(LogWriter writer) throws IOException {
     Set<OutputFolder> folders = new LinkedHashSet<>();
-    for (boolean inTop : List.of(false, true)) {
-      writer.forEach(
-          written.stream().filter(each -> each.folder.equals(top) == inTop).toList(),
-          each -> each.folder.fileOf(each.note).delete());
+    for (List<Placed> together :
+        written.stream().collect(groupingBy(this::turnToGo, TreeMap::new, toList())).values()) {
+      writer.forEach(together, each -> each.folder.fileOf(each.note).delete());
     }
     written.forEach(each -> folders.add(each.folder));
     written.clear();
     return folders;
+  }
+
+  private int turnToGo(Placed each) {
+    return !each.folder.equals(top) ? 0 : each.note.serial() == Note.REPLAY ? 2 : 1;
   }
 
   boolean areWithdrawn() {

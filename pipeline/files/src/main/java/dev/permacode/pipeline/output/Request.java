@@ -18,7 +18,9 @@ public record Request(
     /** The revision is of this id's files alone, and other ids' stay. */
     APPEND,
     /** It may remove more than a restatement usually does, and other programs' files. */
-    OVERWRITE
+    OVERWRITE,
+    /** It may add an input whose bytes the folder has under another name. */
+    ALLOW_COPIES
   }
 
   public Request(String command, Revision revision, Part part, Set<Option> options) {
@@ -45,6 +47,10 @@ public record Request(
 
   boolean forgets() {
     return command.equals(Forgetting.COMMAND);
+  }
+
+  boolean addsRows() {
+    return !sumsUp() && !forgets();
   }
 
   /** Whether it replaces lower revisions in all folders below DIR. */

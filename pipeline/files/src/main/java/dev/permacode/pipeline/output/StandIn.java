@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Note;
@@ -11,10 +12,12 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a run to the work of the unfinished runs of its revision, whose notes it would end, and
@@ -26,17 +29,27 @@ final class StandIn {
   private final Notes notes;
   private final LogWriter writer;
   private final Set<String> names;
+  private final boolean sharesOut;
+  private final @Nullable Inputs inputs;
+
+  /** The digests of the inputs that any of those runs has failed on. */
+  private final Set<String> atFault = new HashSet<>();
 
   StandIn(FolderOutlet outlet, Plan plan) {
     top = outlet.top;
     request = outlet.request;
     notes = outlet.notes;
     writer = outlet.writer;
+    inputs = outlet.inputs;
+    sharesOut = plan.sharedOut() != null;
     names = plan.namesOfJob().collect(toSet());
   }
 
   /** Refuses a run that would leave some of it undone. The change is DIR's. */
   void check(Change change) throws IOException {
+    for (Note note : change.retriedNotes().filter(it -> it.serial() == Note.FAILED).toList()) {
+      notes.workOf(note).ifPresent(work -> atFault.addAll(work.names()));
+    }
     for (List<Note> ofRun :
         change
             .retriedNotes()
@@ -48,7 +61,7 @@ final class StandIn {
         Note note = ofRun.getFirst();
         // The other run's notes keep readers out.
         throw Refusal.withNoGap(
-            change.withAdvice(
+            change.advice.following(
                 "%s is kept for %s, which %sdid not finish. Run that again (if it is not wanted any more, run: permacode forget %s)"
                     .formatted(top, note.describe(), undone.get(), top.fileOf(note))));
       }
@@ -76,8 +89,10 @@ final class StandIn {
   }
 
   private Optional<String> undoneOf(List<Note> ofRun) throws IOException {
+    if (ofRun.stream().anyMatch(note -> note.serial() == Note.REPLAY)) {
+      return Optional.empty();
+    }
     boolean isSameCommand = ofRun.getFirst().command().equals(request.command());
-    boolean isCovered = isSameCommand;
     for (Note note : ofRun) {
       if (note.files() > 0) {
         Optional<Note.Work> work = notes.workOf(note);
@@ -90,20 +105,60 @@ final class StandIn {
                       lacking.isEmpty() ? "" : " (this lacks " + Change.describe(lacking) + ")"));
         }
         return isSameCommand || work.isPresent() ? Optional.empty() : Optional.of("");
-      } else if (note.serial() == Note.LISTED) {
-        isCovered = notes.workOf(note).map(work -> covers(work, isSameCommand)).orElse(true);
       }
     }
-    return isCovered ? Optional.empty() : Optional.of(isSameCommand ? "had other inputs and " : "");
+    Optional<Note.Work> listed = workAmong(ofRun, Note.LISTED);
+    if (listed.isPresent()) {
+      return undoneOf(listed.get(), isSameCommand);
+    } else if (!isSameCommand) {
+      return Optional.of("");
+    }
+    Optional<Note.Work> given = workAmong(ofRun, Note.GIVEN);
+    return given.isEmpty() || placesRead().containsAll(given.get().names())
+        ? Optional.empty()
+        : Optional.of("had other PATHs and ");
   }
 
-  /** Before a commit, the same command may leave out a file, such as one that is damaged. */
-  private boolean covers(Note.Work listed, boolean isSameCommand) {
+  private Optional<Note.Work> workAmong(List<Note> ofRun, int serial) throws IOException {
+    for (Note note : ofRun) {
+      if (note.serial() == serial) {
+        return notes.workOf(note);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Of a run that never came to commit or publish. */
+  private Optional<String> undoneOf(Note.Work listed, boolean isSameCommand) {
     Set<String> own = Set.copyOf(notes.listing().map(Note.Work::names).orElse(List.of()));
+    long lacking =
+        listed.names().stream().filter(it -> !own.contains(it) && !atFault.contains(it)).count();
     boolean hasSamePaths =
         notes.listing().filter(it -> it.paths().equals(listed.paths())).isPresent();
-    return own.containsAll(listed.names())
-        || (isSameCommand && (hasSamePaths || !Collections.disjoint(own, listed.names())));
+    boolean sharesAName = !Collections.disjoint(own, listed.names());
+    // Spark gives all files new names whenever it writes a folder again.
+    boolean isExportedAgain = hasSamePaths && !sharesAName && own.size() >= listed.names().size();
+    // No part knows the files of the others.
+    boolean isDealtAgain =
+        request.part().count() > 1
+            && request.part().count() != listed.parts()
+            && !sharesOut
+            && (hasSamePaths || sharesAName);
+    return lacking == 0 || (isSameCommand && (isExportedAgain || isDealtAgain))
+        ? Optional.empty()
+        : Optional.of(
+            "had other inputs (this lacks %,d of its %,d) and "
+                .formatted(lacking, listed.names().size()));
+  }
+
+  /** The digests of this run's PATHs, and of all that they lead to. */
+  private Set<String> placesRead() {
+    Set<String> places = new HashSet<>(notes.given());
+    if (inputs != null) {
+      inputs.folders().forEach(folder -> places.add(Job.digestOf(folder)));
+      inputs.files().forEach(file -> places.add(Job.digestOf(file.real())));
+    }
+    return places;
   }
 
   /** Less those that have been restated or forgotten since, which no retry may write. */

@@ -149,6 +149,16 @@ public record LoadTask(
     }
   }
 
+  /** In place of a run: tells the other parts why this one can't take part, and throws that. */
+  public Result refuse(PermacodeException why) throws IOException, InterruptedException {
+    try (PendingLoads loads = new PendingLoads(coding.targets(), options())) {
+      return loads.takingInput(
+          () -> {
+            throw why;
+          });
+    }
+  }
+
   /** The output, once there is one. */
   private static final class Opened implements Closeable {
     @Nullable Output output;

@@ -2,6 +2,8 @@ package dev.permacode.pipeline.worker;
 
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Transport;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Envelope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.regex.Pattern;
 /** A job's way to the cluster, which also tells whether anything still moves on its worker. */
 final class Activity implements Transport {
   private static final Pattern BYTES = Pattern.compile("[rw]char: (\\d+)");
+  private static final int LONGEST_HEARTBEAT_BYTES = 4096;
 
   private final Transport transport;
   private final LongAdder calls = new LongAdder();
@@ -45,8 +48,20 @@ final class Activity implements Transport {
 
   @Override
   public CompletableFuture<byte[]> call(Address to, List<byte[]> parts) {
-    calls.increment();
+    if (!isReadersHeartbeat(parts)) {
+      calls.increment();
+    }
     return transport.call(to, parts);
+  }
+
+  /** A load sends them whether or not its reading gets anywhere. */
+  private static boolean isReadersHeartbeat(List<byte[]> parts) {
+    byte[] message = parts.getFirst();
+    return parts.size() == 1
+        && message.length <= LONGEST_HEARTBEAT_BYTES
+        && message[0] == Envelope.SERVICE
+        && Envelope.decode(message).request() instanceof CatalogRequest.Report report
+        && report.phase() == CatalogRequest.Phase.READING;
   }
 
   @Override

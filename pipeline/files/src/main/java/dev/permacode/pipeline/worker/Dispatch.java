@@ -35,9 +35,6 @@ final class Dispatch<R> {
   /** Another worker then does the batch too, which costs only work. */
   private static final long LONGEST_STILL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** Beyond the timeout, so that a worker's own account of a wait comes first. */
-  private static final long GRACE_NANOS = Duration.ofSeconds(5).toNanos();
-
   /** The step, as calls on one worker. It may be run on several, and be interrupted. */
   @FunctionalInterface
   interface Step<R> {
@@ -161,11 +158,8 @@ final class Dispatch<R> {
 
   private boolean hangs(@Nullable Attempt<R> attempt) {
     return attempt != null
-        && stillNanos(attempt) > Math.min(LONGEST_STILL_NANOS, team.timeout.toNanos() / 2);
-  }
-
-  private long stillNanos(Attempt<R> attempt) {
-    return System.nanoTime() - Math.max(attempt.startNanos, attempt.worker.activeNanos());
+        && attempt.worker.stillNanos(attempt.startNanos)
+            > Math.min(LONGEST_STILL_NANOS, team.timeout.toNanos() / 2);
   }
 
   private void settle(Attempt<R> attempt) throws IOException, InterruptedException {
@@ -216,13 +210,8 @@ final class Dispatch<R> {
   private void checkAnyMoves() {
     List<Attempt<R>> live = running.values().stream().filter(it -> it.worker.answers()).toList();
     if (!live.isEmpty()
-        && running.values().stream()
-            .allMatch(it -> stillNanos(it) - GRACE_NANOS > team.timeout.toNanos())) {
-      throw live.getFirst()
-          .worker
-          .named(
-              Kind.UNAVAILABLE,
-              "Its work has stood still for longer than the --timeout. Check its disks and mounts.");
+        && running.values().stream().allMatch(it -> it.worker.isStuckSince(it.startNanos))) {
+      throw live.getFirst().worker.stuck();
     }
   }
 

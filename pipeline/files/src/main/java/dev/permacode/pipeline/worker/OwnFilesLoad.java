@@ -59,8 +59,10 @@ public record OwnFilesLoad(
     try (Team team = Team.ofAll(listed, workers.client())) {
       means.progress().show("Reading");
       try {
-        Set<String> folders = gather(team, listed.isEmpty() ? Map.of() : partsOf(listed, Set.of()));
-        Map<WorkerStatus, WorkerRequest.ReadOwn> parts = partsOf(listed, folders);
+        Set<String> folders =
+            gather(team, listed.isEmpty() ? Map.of() : partsOf(listed, List.of(), Set.of()));
+        Map<WorkerStatus, WorkerRequest.ReadOwn> parts =
+            partsOf(listed, Batch.Subject.of(coding.targets()), folders);
         try {
           var _ =
               onAll(team, worker -> worker.call(Objects.requireNonNull(parts.get(worker.listed))));
@@ -105,9 +107,9 @@ public record OwnFilesLoad(
   }
 
   private Map<WorkerStatus, WorkerRequest.ReadOwn> partsOf(
-      List<WorkerStatus> listed, Set<String> folders) throws IOException {
+      List<WorkerStatus> listed, List<Batch.Subject> targets, Set<String> folders)
+      throws IOException {
     Selection files = coding.selection();
-    List<Batch.Subject> targets = Batch.Subject.of(coding.targets());
     List<WorkerRequest.OwnPath> paths = new ArrayList<>();
     for (Location given : files.given()) {
       // A pattern goes as it is, unless it may span several roots.
@@ -146,20 +148,25 @@ public record OwnFilesLoad(
   /** Returns the folders that the parts of a restatement have files for. */
   private Set<String> gather(Team team, Map<WorkerStatus, WorkerRequest.ReadOwn> parts)
       throws IOException, InterruptedException {
+    boolean isReplay = false;
     try {
       if (parts.size() != expected) {
         throw PermacodeException.invalid(
             "--expect-workers is %d, and the cluster lists %d. 'permacode status' shows which. Start those that are missing, or drain those that have gone."
                 .formatted(expected, parts.size()));
       }
-      meetNewestVersions();
       List<WorkerReply.Chosen> choices = shareOutPaths(team, parts);
+      isReplay = choices.stream().allMatch(WorkerReply.Chosen::isReplay);
+      if (isReplay) {
+        note.withdraw();
+      }
+      meetNewestVersions();
       awaitPlaces(team);
       return choices.stream().flatMap(it -> it.folders().stream()).collect(Collectors.toSet());
     } catch (PermacodeException e) {
       // Or the folders' readers would not miss this load.
       Parallel.forEach(
-          team.members,
+          isReplay ? List.<Member>of() : team.members,
           worker -> noteFailure(team, worker, Objects.requireNonNull(parts.get(worker.listed))));
       throw e;
     }
@@ -195,8 +202,9 @@ public record OwnFilesLoad(
       team.awaitNews();
     }
     if (worker.answers()) {
+      long startNanos = System.nanoTime();
       Future<?> noted = team.start(() -> worker.call(new WorkerRequest.FailOwn(part)));
-      while (!noted.isDone() && worker.answers()) {
+      while (!noted.isDone() && worker.answers() && !worker.isStuckSince(startNanos)) {
         team.awaitNews();
       }
     }
@@ -242,6 +250,7 @@ public record OwnFilesLoad(
   /** It fails as soon as any worker does. */
   private static <R> List<R> onAll(Team team, Parallel.Mapping<Member, R> step)
       throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
     Map<Member, Future<R>> calls = new LinkedHashMap<>();
     team.members.forEach(worker -> calls.put(worker, team.start(() -> step.apply(worker))));
     for (Map<Member, Future<R>> open = new HashMap<>(calls); !open.isEmpty(); ) {
@@ -252,6 +261,8 @@ public record OwnFilesLoad(
           open.remove(call.getKey());
         } else if (call.getKey().silence().compareTo(team.timeout) > 0) {
           throw call.getKey().whyNotReady();
+        } else if (call.getKey().isReady() && call.getKey().isStuckSince(startNanos)) {
+          throw call.getKey().stuck();
         }
       }
     }

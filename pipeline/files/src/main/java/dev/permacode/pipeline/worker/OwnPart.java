@@ -5,11 +5,14 @@ import dev.permacode.client.Load;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.input.Unfinished;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.output.FolderOutlet;
+import dev.permacode.pipeline.output.Replays;
+import dev.permacode.pipeline.output.Request;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.Progress;
 import dev.permacode.pipeline.tasks.Coding;
@@ -83,10 +86,17 @@ final class OwnPart implements LoadTask.Committer {
               request.framing(),
               request.asIs(),
               request.layout());
-      return pipeline.run(
-          new LoadTask(
-              coding, request.loadId(), request.part(), false, request.terms(), outlet, this),
-          Progress.NONE);
+      try {
+        return pipeline.run(
+            new LoadTask(
+                coding, request.loadId(), request.part(), false, request.terms(), outlet, this),
+            Progress.NONE);
+      } catch (PermacodeException e) {
+        if (outlet != null) {
+          outlet.failedWith(e);
+        }
+        throw e;
+      }
     }
   }
 
@@ -99,17 +109,31 @@ final class OwnPart implements LoadTask.Committer {
   static WorkerReply choose(WorkerRequest.ReadOwn request, Guard roots) throws IOException {
     List<Location> paths = pathsOf(request, roots);
     Set<String> folders = new TreeSet<>();
+    boolean isReplay = false;
     WorkerRequest.OwnOutput output = request.output();
     if (!paths.isEmpty() && output != null) {
-      String writer =
-          Unfinished.writerOf(output.request().command(), roots.locate(output.folder()).real());
-      if (output.request().revision().number() > 1) {
-        Inputs.ofValuesOrNone(selectionOf(request, paths).readBy(writer), request.part())
-            .files()
-            .forEach(file -> folders.add(Manifest.folderOf(file.name())));
+      Location out = roots.locate(output.folder());
+      String writer = Unfinished.writerOf(output.request().command(), out.real());
+      boolean hasFinished = hasFinished(out, output.request());
+      if (hasFinished || output.request().revision().number() > 1) {
+        List<InputFile> files =
+            Inputs.ofValuesOrNone(selectionOf(request, paths).readBy(writer), request.part())
+                .files();
+        if (output.request().revision().number() > 1) {
+          files.forEach(file -> folders.add(Manifest.folderOf(file.name())));
+        }
+        isReplay = hasFinished && Replays.hasAll(out, output.request(), files);
       }
     }
-    return new WorkerReply.Chosen(meantHere(request, roots), folders);
+    return new WorkerReply.Chosen(meantHere(request, roots), folders, isReplay);
+  }
+
+  private static boolean hasFinished(Location out, Request request) {
+    try {
+      return Replays.hasFinished(out, request);
+    } catch (IOException itsRunWillSayWhy) {
+      return false;
+    }
   }
 
   private static Selection selectionOf(WorkerRequest.ReadOwn request, List<Location> paths)

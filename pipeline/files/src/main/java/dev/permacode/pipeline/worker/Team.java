@@ -47,6 +47,9 @@ final class Team implements AutoCloseable {
 
   private static final Duration BETWEEN_LISTS = Duration.ofSeconds(2);
 
+  /** Beyond the timeout, so that a worker's own account of a wait comes first. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(5).toNanos();
+
   final List<Member> members = new CopyOnWriteArrayList<>();
   final Duration timeout;
 
@@ -236,9 +239,19 @@ final class Team implements AutoCloseable {
       return scheduler.since(heardNanos);
     }
 
-    /** When its {@link Activity} was last seen to move. */
-    long activeNanos() {
-      return activeNanos;
+    /** For how long its {@link Activity} has not moved, in work that started then. */
+    long stillNanos(long startNanos) {
+      return System.nanoTime() - Math.max(startNanos, activeNanos);
+    }
+
+    boolean isStuckSince(long startNanos) {
+      return stillNanos(startNanos) - GRACE_NANOS > timeout.toNanos();
+    }
+
+    PermacodeException stuck() {
+      return named(
+          Kind.UNAVAILABLE,
+          "Its work has stood still for longer than the --timeout. Check its disks and mounts.");
     }
 
     /** Why it can't be reached, or has refused the job, if either is so. */

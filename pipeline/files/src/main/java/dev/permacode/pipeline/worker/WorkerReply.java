@@ -34,7 +34,8 @@ sealed interface WorkerReply {
   record Joined(boolean hasPlace, long activity) implements WorkerReply {}
 
   /** The PATHs that the worker will read, and in a restatement its files' folders. */
-  record Chosen(List<WorkerRequest.OwnPath> paths, Set<String> folders) implements WorkerReply {}
+  record Chosen(List<WorkerRequest.OwnPath> paths, Set<String> folders, boolean isReplay)
+      implements WorkerReply {}
 
   /** A receipt for each dictionary, and counts for each target. */
   record Delivered(Map<String, Receipt> receipts, List<Coder.RowCounts> counts)

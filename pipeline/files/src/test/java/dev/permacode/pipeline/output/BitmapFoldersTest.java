@@ -147,8 +147,8 @@ final class BitmapFoldersTest {
     bitmap("day/hour=1", rows("1.csv", "mail,1\nweb,1\n"));
     bitmap("day/hour=3", rows("3.csv", "web,3\n"));
     try (FolderOutlet _ = begin("day/hour=2")) {
-      // Running or killed, and read by a glob or by choice: all four look just the same.
-      assertThat(count("day/hour=1/mail.roaring")).isOne();
+      assertThatThrownBy(() -> count("day/hour=1/mail.roaring"))
+          .hasMessageContainingAll("hour=2", "has not finished");
     }
     assertThatThrownBy(() -> count("day/hour=1/mail.roaring"))
         .hasMessageContainingAll("hour=2", "failed");
@@ -157,6 +157,20 @@ final class BitmapFoldersTest {
     begin("try1").close();
     bitmap("try2", "1.csv");
     assertThat(count("try2/mail.roaring")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/eu"})
+  void foldersAreAlikeWhateverTheirNamesIfNothingElseLiesBesideThem(String below) throws Exception {
+    bitmap("week/mon" + below, rows("1.csv", "mail,1\nweb,1\n"));
+    String mail = "week/mon" + below + "/mail.roaring";
+    var _ = begin("week/tue" + below);
+    assertThatThrownBy(() -> count(mail)).hasMessageContainingAll("tue", "has not finished");
+    bitmap("week/tue" + below, rows("2.csv", "Mail,2\n"));
+    assertThatThrownBy(() -> count(mail)).hasMessageContainingAll("tue", "--as bytes");
+    try (FolderOutlet _ = begin("week/tue" + below)) {
+      assertThat(count("week/mon" + below + "/web.roaring")).isOne();
+    }
   }
 
   @Test

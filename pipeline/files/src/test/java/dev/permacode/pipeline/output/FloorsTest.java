@@ -1,8 +1,10 @@
 package dev.permacode.pipeline.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.LocalFile;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -117,45 +119,117 @@ final class FloorsTest extends OneLake {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "eu/a us/b, 2, out/eu/",
-    "b --out out/us, 1, out/eu/",
-    "b --out out/us, 7, out/eu/",
-    "b --out out/us, 1, out/eu/a. out/eu/_permacode-"
-  })
-  void aForgottenHourComesBackOnlyWithOverwrite(String before, int revision, String deleted)
-      throws IOException {
-    String hour = "a --out out/eu --revision ";
+  @CsvSource({"eu/a us/b, 2", "b --out out/us, 1", "b --out out/us, 7"})
+  void aForgottenHourTakesNoRunUntilItIsReopened(String before, int revision) throws IOException {
+    String hour = "a --out out/eu --overwrite --revision ";
     load(before);
     load(hour + revision);
-    List.of(deleted.split(" ")).forEach(this::delete);
-    assertThat(forgetting.deleted(lake.at("out/eu"))).isOne();
-    refuse(hour + revision, "forgotten", "--overwrite");
+    deleteAndForget("out/eu");
+    refuse(hour + revision, "forgotten", "forget /lake/out/eu --reopen " + (revision + 1));
+    refuse("eu/a us/b --revision 2 --overwrite", "forgotten", "--reopen 3");
     assertHolds("us/b");
-    load(hour + "8 --overwrite");
-    load(hour + "9");
+    assertThat(forgetting.reopen(lake.at("out"), revision + 1)).isOne();
+    assertThat(forgetting.reopen(lake.at("out"), revision + 1)).isZero();
+    refuse(hour + revision, "at revision " + (revision + 1));
+    load("a --out out/eu --revision " + (revision + 1));
     assertHolds("eu/a us/b");
   }
 
   @Test
-  void aRestatedDaysRerunDoesNotBringBackAnHourThatWasItsOwnOutput() throws IOException {
-    load("us/b --revision 2");
-    load("a --out out/eu --revision 2");
-    deleteAndForget("out/eu");
-    refuse("eu/a us/b --revision 2", "forgotten", "--revision 3");
-    assertHolds("us/b");
+  void anEmptiedHourIsForgottenAndAPatternOrAnEmptyTableIsNot(@TempDir Path folder)
+      throws IOException {
+    lake = new Lake(new LocalFile(folder.toRealPath()), 0);
+    load("a --out out/hour=8");
+    Files.createDirectory(folder.resolve("out/hour=7"));
+    assertThat(forgetting.deleted(lake.at("out/hour=7"))).isOne();
+    refuse("a --out out/hour=7", "forgotten");
+
+    Files.createDirectory(folder.resolve("table"));
+    for (String path : List.of("out/hour=[12]", "table")) {
+      assertThat(forgetting.deleted(lake.at(path))).isZero();
+      assertThatThrownBy(() -> Forgetting.checkRecorded(lake.at(path)))
+          .hasMessageContaining("Nothing was forgotten");
+    }
   }
 
   @Test
-  void forgettingAStragglersNoteDoesNotLetItIn() throws IOException {
-    String hour = "a --out out/eu/h0 --revision 2";
+  void aBackfillInPartsLeavesAnHourWholeThoughAPartHasNoFileForIt() {
+    atEveryStep(
+        seed -> {
+          load("a --out out/eu --parts 2");
+          load("eu/a us/b --parts 2 --from backfill");
+          assertHolds("eu/a us/b");
+          assertThat(lake.read("out/eu")).hasSize(1);
+          return seed < 20;
+        });
+  }
+
+  @Test
+  void aNewIdThatFailsBeforeItMeetsTheFloorIsMissedAndAStragglerIsNot() throws IOException {
+    load("a --id early --append");
+    load("b --revision 2 --overwrite");
+    stallAfter("a --id early --append", "create .*/open/.*_-2_.*").actor.kill();
+    assertHolds("b");
+    stallAfter("c --id late --append", "create .*/open/.*_-2_.*").actor.kill();
+    load("b --revision 2");
+    assertUnreadable("out", "load late at revision 2");
+    load("c --id late --append --revision 2");
+    assertHolds("b c");
+  }
+
+  @Test
+  void anIdIsForgottenThoughItsManifestWentWithItsFiles() throws Exception {
+    load("a --id g --append --revision 4");
+    List.of("out/a.", "out/_permacode-").forEach(this::delete);
+    load("b --id h --append");
+    assertThat(forgetting.id(lake.at("out"), "g")).isOne();
+    load("c --id i --append --revision 3");
+    load("d --id j --append");
+    List.of("out/c.", "out/_permacode-" + new Revision("i", 1).idDigest()).forEach(this::delete);
+    var _ = forgetting.id(lake.at("out"), "i");
+    refuse("a --id g --append --revision 4", "at revision 5");
+    refuse("c --id i --append --revision 3", "at revision 4");
+    assertHolds("b d");
+  }
+
+  @Test
+  void anHourThatKeptItsLogNeedsOnlyTheNextRevision() throws IOException {
+    load("a --out out/eu --revision 7");
+    List.of("out/eu/a.", "out/eu/_permacode-").forEach(this::delete);
+    assertThat(forgetting.deleted(lake.at("out/eu"))).isOne();
+    refuse("a --out out/eu --revision 7 --overwrite", "at revision 8");
+    load("a --out out/eu --revision 8");
+  }
+
+  @Test
+  void aRestatementThatIsUnderWayDoesNotOpenAForgottenHour() {
+    String restatement = "c --out out/eu --revision 2 --overwrite";
+    atEveryStep(
+        requests -> {
+          load("eu/a us/b");
+          Lake.Run run = lake.start(LoadLine.of(restatement), 0);
+          boolean lives = run.actor.step(requests);
+          deleteAndForget("out/eu");
+          var _ = finish(run);
+          assertThat(lake.alone(LoadLine.of(restatement))).contains("--reopen");
+          assertHolds("us/b");
+          return lives;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a --out out/eu/h0 --revision 2", "a --out out/eu --append --id h0"})
+  void aForgottenDaysStragglerStopsNoReaderOfTheTable(String hour) throws IOException {
     load(hour);
     load("b --out out/us");
     deleteAndForget("out/eu");
-    refuseAndMiss(hour, "forgotten");
-    OutputFolder folder = new OutputFolder(lake.at("out/eu/h0"));
+    stallAfter(hour, "create .*/open/.*").actor.kill();
+    assertHolds("us/b");
+    assertThat(lake.alone(LoadLine.of(hour))).contains("forgotten").doesNotContain("will wait");
+    assertHolds("us/b");
+    OutputFolder folder = new OutputFolder(lake.at(LoadLine.of(hour).out()));
     assertThat(forgetting.run(folder.fileOf(folder.notes().getFirst()))).isTrue();
-    refuse(hour, "forgotten");
+    assertThat(lake.alone(LoadLine.of(hour))).contains("forgotten");
     assertHolds("us/b");
   }
 
@@ -175,31 +249,40 @@ final class FloorsTest extends OneLake {
     load("b --id h --append");
     List.of("out/a.", "out/b.", "out/_permacode-").forEach(this::delete);
     assertThat(forgetting.deleted(lake.at("out"))).isOne();
-    load("c --id i --append --revision 3 --overwrite");
+    load("c --id i --append --revision 3");
     load("d --id j --append --revision 3");
     refuse("a --id g --append --revision 2", "at revision 3", "a new --id");
     assertHolds("c d");
   }
 
   @Test
-  void aFolderThatLostItsLogTooCannotTellANewIdFromAnOldOne() throws IOException {
+  void soDoesOneThatLostItsLogTooOnceItIsReopened() throws IOException {
     String old = "a --out out/eu --id g --append --revision 2";
     load(old);
     load("b --out out/us");
     deleteAndForget("out/eu");
-    load("c --out out/eu --id h --append --revision 2 --overwrite");
-    load("d --out out/eu --id i --append --revision 2 --overwrite");
-    refuseAndMiss(old, "forgotten", "--overwrite");
+    assertThat(lake.alone(LoadLine.of("c --out out/eu --id h --append"))).contains("--reopen");
+    assertUnreadable("out/eu", "load h");
+    assertThat(forgetting.reopen(lake.at("out/eu"), 3)).isOne();
+    load("d --out out/eu --id i --append --revision 3");
+    assertUnreadable("out", "load h");
+    load("c --out out/eu --id h --append --revision 3");
+    assertHolds("eu/c eu/d us/b");
+    assertThat(lake.alone(LoadLine.of(old))).contains("at revision 3");
   }
 
   @Test
-  void anHourThatItsDayHasFilledAgainTakesLateFilesAtThatRevision() throws IOException {
-    load("eu/a");
+  void aDayIsReopenedWholeAndAboveItsKnownRevisions() throws IOException {
+    load("eu/h0/a --revision 4");
     deleteAndForget("out/eu");
-    load("eu/a --revision 2");
-    load("a b --out out/eu --revision 2");
-    refuse("c --out out/eu --revision 3", "forgotten");
-    assertHolds("eu/a eu/b");
+    assertThatThrownBy(() -> forgetting.reopen(lake.at("out/eu/h0"), 5))
+        .hasMessageContaining("a part of /lake/out/eu.");
+    assertThatThrownBy(() -> forgetting.reopen(lake.at("out/eu"), 4))
+        .hasMessageContaining("--reopen 5");
+    assertThat(forgetting.reopen(lake.at("out/eu"), 5)).isEqualTo(2);
+    load("eu/h0/a --revision 5");
+    load("a b --out out/eu/h0 --revision 5");
+    assertHolds("eu/h0/a eu/h0/b");
   }
 
   private void deleteAndForget(String folder) throws IOException {
@@ -221,8 +304,8 @@ final class FloorsTest extends OneLake {
     delete("out/a.txt");
     delete("out/_permacode-");
     assertThat(forgetting.deleted(lake.at("out"))).isOne();
-    refuseAndMiss("b --id h --append", "--revision 2 and --overwrite");
-    load("b --id h --append --revision 2 --overwrite");
+    refuseAndMiss("b --id h --append", "the same --id and --revision 2");
+    load("b --id h --append --revision 2");
     assertHolds("b");
   }
 }

@@ -42,6 +42,7 @@ final class Lake {
     /** When it had left its first note. */
     long began = -1;
 
+    long listedAt = Long.MAX_VALUE;
     boolean hasSurveyed;
     boolean hasCommitted;
     long committedAt;
@@ -139,10 +140,12 @@ final class Lake {
       if (!begun.contains(line)) {
         begun.add(line);
       }
+      outlet.noteGiven(List.of(new ObjectStore().at("/" + line.from())));
       List<Row> rows = line.rowsOf(run.part);
       int author = begun.indexOf(line);
       if (!line.isBitmap() && !rows.isEmpty()) {
         outlet.checkApart(line.inputs(run.part));
+        run.listedAt = actors.time;
       }
       try (Output output = outlet.open(line.plan(run.part), new SpareCores(actors, 0))) {
         run.hasSurveyed = true;

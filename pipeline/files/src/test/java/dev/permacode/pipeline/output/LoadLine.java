@@ -41,6 +41,7 @@ record LoadLine(
     int parts,
     SortedSet<Row> rows) {
   static final String IDENTITY = "0123456789abcdef";
+  static final String COPY = "C";
   static final Mark MARK = Mark.ofFirstRelease(IDENTITY, 1);
 
   /** One file. All have the same size, so that nothing can be told by sizes. */
@@ -48,6 +49,15 @@ record LoadLine(
     @Override
     public int compareTo(Row other) {
       return toString().compareTo(other.toString());
+    }
+
+    /** Whether files of other names may have the same bytes. */
+    boolean isCopy() {
+      return bytes.equals(COPY);
+    }
+
+    String input() {
+      return (isCopy() ? COPY : name) + bytes;
     }
 
     boolean isAt(Row other) {
@@ -123,7 +133,7 @@ record LoadLine(
   private Location land(int part) throws IOException {
     Location landing = new ObjectStore().at("/" + from);
     for (Row row : rowsOf(part)) {
-      var _ = landing.resolve(nameOf(row)).create(Audience.EVERYONE, row.bytes.getBytes(UTF_8));
+      var _ = landing.resolve(nameOf(row)).create(Audience.EVERYONE, row.input().getBytes(UTF_8));
     }
     return landing;
   }

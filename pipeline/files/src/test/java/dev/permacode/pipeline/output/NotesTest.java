@@ -41,14 +41,62 @@ final class NotesTest extends OneLake {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a", "z", "a --from mended", "a b --command encode"})
-  void beforeThatARerunMayLeaveAFileOutButQuiteOtherInputsAreRefused(String rerun)
-      throws IOException {
+  @ValueSource(strings = {"a b c", "y z", "a b --from mended", "a b --command encode"})
+  void beforeThatARerunNeedsItsNamesOrAsManyNewOnesInTheSamePaths(String rerun) throws IOException {
     stallAfter("a b", "names .*/log").actor.kill();
-    assertThat(lake.alone(LoadLine.of("z --from late"))).contains("other inputs");
-    assertThat(lake.alone(LoadLine.of("a --command encode"))).contains("did not finish");
+    for (String fewer : List.of("a", "z", "a z", "y z --from late", "y z --command encode")) {
+      assertThat(lake.alone(LoadLine.of(fewer))).contains("other inputs", "permacode forget");
+    }
     load(rerun);
     assertHolds(rerun);
+  }
+
+  @Test
+  void itMayLeaveOutOnlyTheInputThatARunFailedOn() throws IOException {
+    stallAfter("a b c", "names .*/log").actor.kill();
+    try (FolderOutlet outlet = begin("a b c")) {
+      Inputs inputs = LoadLine.of("a b c").inputs(0);
+      outlet.checkApart(inputs);
+      outlet.failedWith(inputs.files().getLast().source().invalid("it is damaged."));
+    }
+    assertThat(lake.alone(LoadLine.of("a"))).contains("lacks 1 of its 3");
+    load("a b");
+    assertHolds("a b");
+  }
+
+  @Test
+  void beforeItHasListedThemARunIsKnownByItsPaths() throws IOException {
+    stallAfter("a b", "list .*/out").actor.kill();
+    assertThat(lake.alone(LoadLine.of("z --from late"))).contains("other PATHs");
+    try (FolderOutlet outlet = begin("a b")) {
+      outlet.noteGiven(List.of(lake.at("misspelt")));
+      outlet.failedWith(PermacodeException.invalid("There is no such file."));
+    }
+    load("a b");
+    assertHolds("a b");
+  }
+
+  private FolderOutlet begin(String line) {
+    return FolderOutlet.begin(
+        lake.at("out"), LoadLine.of(line).request(0), List.of(), new SystemScheduler());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " eu/late"})
+  void aKilledReplayStopsReadersOnlyIfItHadALateFile(String late) {
+    atEveryStep(
+        requests -> {
+          load("a eu/b");
+          Actors.Actor replay = stallAfter("a eu/b" + late, "create .*/open/.*_-2_.*").actor;
+          boolean lives = replay.step(requests);
+          replay.kill();
+          if (late.isEmpty()) {
+            assertHolds("a eu/b");
+          } else if (lake.plainFiles().size() < 3) {
+            assertUnreadable("out", "has not finished");
+          }
+          return lives;
+        });
   }
 
   @Test

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class OverlappingRunsTest {
   private static final int SEEDS = Integer.getInteger("outputs.seeds", 300);
   private static final int FIRST = Integer.getInteger("outputs.first", 0);
-  private static final String PROMISES = "KEPT|GONE|UNMIXED|SERIAL|MISSED|MENDS|FORGOTTEN";
+  private static final String PROMISES = "KEPT|GONE|UNMIXED|SERIAL|MISSED|MENDS|FORGOTTEN|ONCE";
 
   private int reads;
   private int refusals;
@@ -66,7 +66,8 @@ final class OverlappingRunsTest {
       delimiter = '|',
       value = {
         "/open/ | \"names\":\\[.*] | \"names\":[]",
-        "/out/_permacode/log/ | \"floor\":\\d+ | \"floor\":1"
+        "/out/_permacode/log/ | \"floor\":\\d+ | \"floor\":1",
+        "/log/ | \"forgotten\":true | \"forgotten\":false"
       })
   void aRecordThatForgetsIsFoundOut(String place, String field, String emptied) {
     assertThatThrownBy(
@@ -295,9 +296,15 @@ final class OverlappingRunsTest {
     lake.outageRate = 0;
     LoadLine last =
         isLone || bitmaps ? lines.getFirst() : LoadLine.of("a=z --revision 99 --overwrite");
+    if (!promises.deleted.isEmpty()) {
+      promises.reopenedAt = Math.min(promises.reopenedAt, last.revision() - 1);
+      var _ = new Forgetting(actors).reopen(lake.at("out/eu"), last.revision() - 1);
+    }
     String mends = "MENDS: a lone retry succeeds, and a higher revision mends any folder";
     assertThat(lake.alone(last)).as(mends).isEmpty();
-    assertThat(promises.read("out")).as(mends).isEqualTo(List.copyOf(last.rows()));
+    assertThat(promises.read("out"))
+        .as("%s: %s", mends, promises.lastRefusal)
+        .isEqualTo(List.copyOf(last.rows()));
     assertThat(lake.records("open")).as(mends).isEmpty();
     assertThat(lake.records("drafts")).as(mends).isEmpty();
     reads += promises.reads;
@@ -321,6 +328,12 @@ final class OverlappingRunsTest {
       promises.deleted.add("out/eu");
       promises.begunBeforeDeletion.addAll(lake.begun);
       assertThat(new Forgetting(actors).deleted(lake.at("out/eu"))).as("FORGOTTEN").isOne();
+      promises.reopenedAt = Long.MAX_VALUE;
+    } else if (choice > 9 && !promises.deleted.isEmpty() && promises.reopenedAt == Long.MAX_VALUE) {
+      promises.reopenedAt = 2 + lake.begun.stream().mapToLong(LoadLine::revision).max().orElse(1);
+      assertThat(new Forgetting(actors).reopen(lake.at("out/eu"), promises.reopenedAt))
+          .as("FORGOTTEN")
+          .isOne();
     }
   }
 
@@ -381,6 +394,9 @@ final class OverlappingRunsTest {
     for (int left = any(random, 0, 1, 2, 2, 3); left > 0; left--) {
       Row row =
           new Row(any(random, places), any(random, "a", "b", "c"), any(random, "x", "x", "y"));
+      if (random.nextInt(6) == 0) {
+        row = new Row(row.folder(), row.name(), LoadLine.COPY);
+      }
       addAll(rows, Set.of(row), out);
     }
     return rows;

@@ -30,8 +30,11 @@ final class Promises {
 
   final Set<LoadLine> begunBeforeDeletion = new HashSet<>();
 
+  long reopenedAt = Long.MAX_VALUE;
+
   int reads;
   int refusals;
+  String lastRefusal = "";
 
   Promises(Lake lake) {
     this.lake = lake;
@@ -49,8 +52,8 @@ final class Promises {
     Set<Row> rows = files.stream().map(Written::row).collect(toSet());
     for (Written file : files) {
       require(
-          !deleted.contains(file.row().folder()) || file.by().revision() > 1,
-          "FORGOTTEN: no run brings back a forgotten partition at its first revision",
+          !deleted.contains(file.row().folder()) || file.by().revision() >= reopenedAt,
+          "FORGOTTEN: a forgotten partition takes only the revisions that it was reopened for",
           file);
     }
     for (LoadLine line : lake.confirmed()) {
@@ -110,6 +113,7 @@ final class Promises {
       reads++;
     } catch (PermacodeException | IOException refused) {
       refusals++;
+      lastRefusal = refused.getMessage();
       return null;
     }
     List<Row> judged = rows.stream().filter(row -> !deleted.contains(row.folder())).toList();
@@ -117,13 +121,44 @@ final class Promises {
         isSerial(judged, top, confirmed),
         "SERIAL: a read shows whole commands in some order, with all that had exited 0",
         top + " has " + rows);
+    for (Row one : judged) {
+      for (Row other : judged) {
+        require(
+            !(one.isCopy() && other.isCopy() && one.folder().equals(other.folder()))
+                || lake.begun.stream()
+                    .anyMatch(line -> line.rows().containsAll(List.of(one, other))),
+            "ONCE: a folder has the same bytes under two names only if one command had both",
+            rows);
+      }
+    }
     for (Run run : owed) {
       require(
-          hasForgotten || run.isLeaving || isMadeGood(run, committed.contains(run), top),
+          hasForgotten
+              || run.isLeaving
+              || addsNothing(run, rows, top)
+              || isMadeGood(run, committed.contains(run), top),
           "MISSED: a read is refused until a run that failed is made good",
           run);
     }
     return rows;
+  }
+
+  /** Whether the read has all of its names, from another run of its id and revision. */
+  private boolean addsNothing(Run run, List<Row> read, String top) {
+    return lake.runs.stream()
+            .anyMatch(
+                other ->
+                    other != run
+                        && other.hasCommitted
+                        && other.part == run.part
+                        && other.line.id().equals(run.line.id())
+                        && other.line.revision() == run.line.revision())
+        && run.line.rowsOf(run.part).stream()
+            .filter(row -> counts(row, top))
+            .allMatch(
+                row ->
+                    read.stream().anyMatch(row::isAt)
+                        || lake.begun.stream().anyMatch(other -> mayTake(other, run.line, row)));
   }
 
   private boolean counts(Row row, String top) {
@@ -153,6 +188,7 @@ final class Promises {
                         && (!hadCommitted
                             || hasAllNames(retry, failed)
                             || endedItSooner(retry, failed, top))
+                        && (failed.listedAt > retry.began || hasAllListed(retry, failed))
                         && retry.line.id().equals(line.id())
                         && retry.line.revision() == line.revision());
   }
@@ -160,6 +196,16 @@ final class Promises {
   /** A run that is made good and then commits leaves its next note only in its DIR. */
   private static boolean endedItSooner(Run retry, Run failed, String top) {
     return retry.leftAt < failed.committedAt && !isUnder(failed.line.out(), top);
+  }
+
+  /** Or as many others in their place. Parts can't tell, if their number has changed. */
+  private boolean hasAllListed(Run retry, Run failed) {
+    List<Row> listed = failed.line.rowsOf(failed.part);
+    List<Row> own = retry.line.rowsOf(retry.part);
+    return hasAllNames(retry, failed)
+        || retry.line.parts() != failed.line.parts()
+        || (own.size() >= listed.size()
+            && own.stream().noneMatch(row -> listed.stream().anyMatch(row::isAt)));
   }
 
   private boolean hasAllNames(Run retry, Run failed) {

@@ -10,6 +10,7 @@ import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,37 @@ final class RevisionsTest extends OneLake {
   }
 
   @Test
+  void oneDaysGlobMissesItsOwnRestatedHourAndNoOtherDays() throws IOException {
+    load("01-10 01-11 01-10-ads 01-11-ads --id first --append");
+    load("02-10 02-10-ads --id second --append --revision 2");
+    assertThatThrownBy(
+            () ->
+                Inputs.ofCodes(
+                    Selection.of(lake.at("out/01-10-ads.txt"), lake.at("out/01-11-ads.txt"))))
+        .hasMessageContaining("02-10-ads.r2");
+    load("01-10 01-11 --id first --append --out plain");
+    load("02-10 --id second --append --revision 2 --out plain");
+    Selection day = Selection.of(lake.at("plain/01-10.txt"), lake.at("plain/01-11.txt"));
+    assertThat(Inputs.ofCodes(day).files()).hasSize(2);
+    load("01-9 --id third --append --revision 2 --out plain");
+    assertThatThrownBy(() -> Inputs.ofCodes(day)).hasMessageContaining("01-9.r2.txt");
+  }
+
+  @Test
+  void aRunThatWasPausedDoesNotWaitAsLongAgainForItsTurn() {
+    Lake.Run paused = stallAfter("a --id g --append", "draft .*json");
+    load("b --id h --append");
+    stallAfter(paused.actor, "draft .*json");
+    load("c --id i --append");
+    lake.actors.time += Duration.ofDays(1).toNanos();
+    long resumed = lake.actors.time;
+    assertThat(paused.actor.step(10_000)).as("it sleeps").isTrue();
+    lake.actors.advance(Duration.ofDays(3).toNanos());
+    assertThat(paused.error).isEmpty();
+    assertThat(Duration.ofNanos(lake.actors.time - resumed)).isLessThan(Duration.ofMinutes(1));
+  }
+
+  @Test
   void aForgottenFileStaysAwayUntilTheNextRevision() throws IOException {
     load("a b");
     delete("out/a.txt");
@@ -150,6 +182,7 @@ final class RevisionsTest extends OneLake {
     assertThat(forgetting.deleted(lake.at("out"))).isOne();
     assertThat(forgetting.deleted(lake.at("out"))).isZero();
     refuse("eu/c us/b", "out/eu", "forgotten");
+    assertThat(forgetting.reopen(lake.at("out/eu"), 2)).isOne();
     load("eu/c us/b --revision 2");
     assertHolds("eu/c us/b");
   }
@@ -235,7 +268,7 @@ final class RevisionsTest extends OneLake {
     List<Long> costs = new ArrayList<>();
     for (int hour = 0; hour < 20; hour++) {
       long before = lake.actors.time;
-      load("%d --id h%d --append".formatted(hour, hour));
+      load("%d=%s --id h%d --append".formatted(hour, "x".repeat(hour + 1), hour));
       costs.add(lake.actors.time - before);
     }
     assertThat(costs.subList(1, costs.size())).containsOnly(costs.getLast());

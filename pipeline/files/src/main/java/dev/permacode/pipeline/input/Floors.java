@@ -1,7 +1,5 @@
-package dev.permacode.pipeline.output;
+package dev.permacode.pipeline.input;
 
-import dev.permacode.pipeline.input.Denials;
-import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.ManifestName;
@@ -12,18 +10,21 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The floors that cover a folder from above, as one survey finds them. A run reads them after its
  * first note, and a restatement looks for notes after its entry, so one of the two sees the other.
  */
-final class Floors {
-  record Above(Location folder, LogEntry.State state) {}
+public final class Floors {
+  public record Above(Location folder, LogEntry.State state) {}
 
   private final Map<Location, LogEntry.State> states = new ConcurrentHashMap<>();
 
-  List<Above> above(Location folder) throws IOException {
+  /** The nearest first. */
+  public List<Above> above(Location folder) throws IOException {
     List<Above> found = new ArrayList<>();
     for (Location spelling : folder.aliases()) {
       Location inner = spelling;
@@ -43,6 +44,13 @@ final class Floors {
     return found;
   }
 
+  /** The outermost folder that keeps all rows out of this one, which has that state. */
+  public Optional<Above> closing(Location folder, LogEntry.State state) throws IOException {
+    return Stream.concat(Stream.of(new Above(folder, state)), above(folder).stream())
+        .filter(each -> each.state.isClosed())
+        .reduce((_, outer) -> outer);
+  }
+
   private static LogEntry.State stateOf(OutputFolder folder, Location own) throws IOException {
     // A bucket's policy may allow a prefix, and nothing above it.
     if (!Denials.ask(own, folder::hasRecords, false)) {
@@ -53,7 +61,7 @@ final class Floors {
   }
 
   /** The floors of {@code bitmap} and {@code export} rise at each run, and cover nothing else. */
-  static boolean isSummedUp(OutputFolder folder) throws IOException {
+  public static boolean isSummedUp(OutputFolder folder) throws IOException {
     // While one run replaces another, there may be only its note to tell.
     boolean hasNote = folder.notes().stream().anyMatch(note -> Job.sumsUp(note.command()));
     for (ManifestName name : folder.manifestNames("")) {

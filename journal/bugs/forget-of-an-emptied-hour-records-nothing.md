@@ -1,0 +1,11 @@
+# `forget` of an emptied hour, or of a pattern, recorded nothing
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `rm -r hour=7/*`, or given the pattern that `rm -r` had, `forget` exited with 0, and a retry brought the rows back.
+
+**Cause.** Anything that existed counted as recorded, and any absent name beside an output as a deleted one.
+
+**Fix.** A partition with no file in it counts as deleted. A pattern is an error, and so is an empty folder of another name, which may be a whole table.
+
+**Test.** `FloorsTest.anEmptiedHourIsForgottenAndAPatternOrAnEmptyTableIsNot`.

@@ -1,0 +1,16 @@
+# A shell's glob can't always be known from its matches
+
+**Found by** independent testers (models). This is what is left of [three](pattern-with-one-match-skips-a-failed-hour.md) [other](glob-misses-restated-hour-in-shared-folder.md) [bugs](respelled-text-groups-split.md).
+
+**How it shows.** A count lacks a failed or restated hour, or a group in another spelling. In the last row, a sound read is refused instead.
+
+**No fix.** The shell expands the pattern, so each pair gives the same arguments over the same files. In S3 the command has the pattern, and is exact.
+
+| The glob | The good use | It is |
+|---|---|---|
+| `*/all.roaring`, where `mon` has one, `tue` has failed or spells it `All`, and other folders are no outputs | `mon/all.roaring`, typed in a working folder where an unrelated job has failed | Taken |
+| `*-ads.csv`, where `7-ads.csv` lies beside `8-ads.r2.csv` | `7-ads.csv`, typed | Taken |
+| `01-??-??.csv`, where every file after the first day's is restated | `01-01-*` | Taken |
+| `*-ads.csv` in the same folder | `01-01-*`, where the names end in `-ads.csv` | Refused |
+
+**Test.** `OpenIssuesTest`, whose tests are expected to fail, and `RevisionsTest.oneDaysGlobMissesItsOwnRestatedHourAndNoOtherDays`.

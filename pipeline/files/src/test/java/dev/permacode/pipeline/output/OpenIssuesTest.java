@@ -1,0 +1,80 @@
+package dev.permacode.pipeline.output;
+
+import static dev.permacode.testkit.KnownIssue.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Slips that leave the same requests and files as good uses, which their journal pages show. */
+final class OpenIssuesTest extends OneLake {
+  private static final String NO_TRACE = "hour-leaves-no-trace";
+  private static final String GLOB = "shells-glob-cannot-be-known";
+
+  @Test
+  void aDeletedHourThatWasItsOwnOutputIsMissed() throws Exception {
+    load("a --out out/eu");
+    load("b --out out/us");
+    delete("out/eu/");
+    expectFailure(NO_TRACE, () -> assertUnreadable("out", "eu"));
+  }
+
+  @Test
+  void aReplayThatIsKilledAtOnceStopsNoReader() throws Exception {
+    load("a");
+    stallAfter("a", "create .*/open/.*").actor.kill();
+    expectFailure(
+        NO_TRACE, () -> assertThatCode(() -> lake.read("out")).doesNotThrowAnyException());
+  }
+
+  @Test
+  void aRetryNeedsAFileThatWasOnlyHalfCopied() throws Exception {
+    LoadLine line = LoadLine.of("a b");
+    try (FolderOutlet outlet =
+        FolderOutlet.begin(lake.at("out"), line.request(0), List.of(), new SystemScheduler())) {
+      Inputs inputs = line.inputs(0);
+      outlet.checkApart(inputs);
+      outlet.failedWith(inputs.files().getLast().source().invalid("it is cut short."));
+    }
+    String retry = lake.alone(LoadLine.of("a"));
+    expectFailure("retry-passes-with-fewer-files", () -> assertThat(retry).isNotEmpty());
+  }
+
+  @Test
+  void aGlobWithOneMatchMissesARestatedHourBesideIt() throws Exception {
+    load("7-ads --id 7 --append");
+    load("8-ads --id 8 --append --revision 2");
+    expectFailure(
+        GLOB, () -> assertThatThrownBy(() -> read("out/7-ads.txt")).hasMessageContaining("8-ads"));
+  }
+
+  @Test
+  void aGlobWithOneMatchMissesAFailedDayAmongOtherFolders() throws Exception {
+    load("a --out out/mon");
+    failAtCommit("b --out out/tue");
+    store.objects.put("/lake/out/scripts/load.sh", new byte[1]);
+    expectFailure(
+        GLOB, () -> assertThatThrownBy(() -> read("out/mon/a.txt")).hasMessageContaining("tue"));
+  }
+
+  private void read(String file) throws IOException {
+    assertThat(Inputs.ofCodes(Selection.of(lake.at(file))).files()).hasSize(1);
+  }
+
+  /** A mount keeps its listings, so each sees only its own writes until both have ended. */
+  @Test
+  void ofLoadsOfOneNameOnTwoMountsOneIsRefused() throws Exception {
+    load("a --id one --append");
+    ObjectStore otherMount = new ObjectStore();
+    String second = new Lake(otherMount.at("/lake"), 1).alone(LoadLine.of("a=y --id two --append"));
+    store.objects.putAll(otherMount.objects);
+    assertUnreadable("out", "two manifests");
+    expectFailure("stalled-deletion-and-two-mounts", () -> assertThat(second).isNotEmpty());
+  }
+}

@@ -82,7 +82,7 @@ final class HeldFolder implements AutoCloseable {
         }
       }
       // Java has the words for what went wrong.
-      Files.newDirectoryStream(entry).close();
+      try (var _ = Files.newDirectoryStream(entry)) {}
     }
     throw new FileSystemException(real.toString(), null, "a link has just taken its place");
   }

@@ -6,6 +6,8 @@
 
 **Cause,** from reading the code: Each Flight call's bulk encoder has a new Router.forBulk, which has no strikes and no word of which nodes are down.
 
-**Fix:** None yet. A trial in which bulk reads shared the strikes of small ones made the script pass, but the simulator could not show the wait, so it had no test.
+**Fix:** A bulk read starts from the strikes of its client's small reads, and tells them of each new one (`ServerChoice.shareWith`). Those are forgotten after 10 s, so only the calls of that moment wait again.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/flight-reads-wait-for-a-down-node-each-time.sh), and expects the fault.
+**Test:** `LateNodesTest.onlyTheFirstBulkReadWaitsForAFrozenNodeUntilReadersForgiveIt`, and [the script](../../verification/known-issues/cases/fixed/flight-reads-wait-for-a-down-node-each-time.sh).
+
+**Cost:** A long encode keeps away, to its end, from a node that had a strike at its start.

@@ -19,13 +19,11 @@ public final class BulkEncoder implements AutoCloseable {
   private final Waves waves;
   private volatile boolean missed;
 
-  BulkEncoder(ShardMap shardMap, Snapshot snapshot, Head version, Intake intake) {
+  BulkEncoder(ShardMap shardMap, Router router, Snapshot snapshot, Head version, Intake intake) {
     this.snapshot = snapshot;
     this.intake = intake;
     this.version = version;
-    this.waves =
-        new Waves(
-            shardMap, Router.forBulk(shardMap), shardMap.context.newSpool(), true, this::send);
+    this.waves = new Waves(shardMap, router, shardMap.context.newSpool(), true, this::send);
   }
 
   private void send(List<Piece> frame) {

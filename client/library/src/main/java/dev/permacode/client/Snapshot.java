@@ -495,7 +495,7 @@ public final class Snapshot {
 
   /** For more rows than fit in memory, or than are worth asking about a batch at a time. */
   public BulkEncoder bulkEncoder() {
-    return new BulkEncoder(shardMap, this, head, newIntake(!own.exact()));
+    return new BulkEncoder(shardMap, lookups.newBulkRouter(), this, head, newIntake(!own.exact()));
   }
 
   @Override

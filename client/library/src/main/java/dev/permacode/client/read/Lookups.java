@@ -46,6 +46,15 @@ public final class Lookups {
     this.imported = new ImportedCodes(shardMap, router, codeMap);
   }
 
+  /**
+   * For a read in bulk, which would otherwise wait afresh for a node that is known to be silent.
+   */
+  public Router newBulkRouter() {
+    Router bulk = Router.forBulk(shardMap);
+    bulk.choice.shareWith(router.choice);
+    return bulk;
+  }
+
   public Codes encode(Head version, Strings values) {
     long[] codes = new long[values.count()];
     List<Integer> starts = new ArrayList<>(List.of(0));

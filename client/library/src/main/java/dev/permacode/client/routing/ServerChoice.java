@@ -24,6 +24,7 @@ public final class ServerChoice {
   private final Deadline grudge;
   private Strikes strikes = Strikes.NONE;
   private @Nullable CoveringNodes cover;
+  private volatile @Nullable ServerChoice shared;
 
   /** Strikes are forgotten when none has been given for {@code grudge}. */
   ServerChoice(ShardMap shardMap, Duration grudge, boolean anyHolder) {
@@ -53,6 +54,16 @@ public final class ServerChoice {
   /** Does nothing if the node has had a strike since the request was sent. */
   void strike(Router.Route route) {
     merge(Strikes.NONE.with(route.node(), route.strikes() + 1));
+    ServerChoice others = shared;
+    if (others != null) {
+      others.strike(route);
+    }
+  }
+
+  /** Starts from the others' strikes, and tells them of each new one. */
+  public void shareWith(ServerChoice others) {
+    merge(others.strikes());
+    shared = others;
   }
 
   /**

@@ -83,6 +83,21 @@ class LateNodesTest extends InlineScheduler implements Transport {
   }
 
   @Test
+  void onlyTheFirstBulkReadWaitsForAFrozenNodeUntilReadersForgiveIt() {
+    vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);
+    writer.choice.shareWith(reader.choice);
+    assertThat(offer(NEVER, 10, 10)).isGreaterThan(0.8);
+
+    nanos += Duration.ofSeconds(50).toNanos();
+    writer = Router.forBulk(shardMap);
+    writer.choice.shareWith(reader.choice);
+    assertThat(offer(NEVER, 10, 10)).isLessThan(0.1);
+
+    nanos += Duration.ofSeconds(11).toNanos();
+    assertThat(struckBy(reader)).isEmpty();
+  }
+
+  @Test
   void inALargeClusterTooOnceTheOthersHaveAnswered(@TempDir Path folder) {
     connectTo(250, folder);
     vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# While one node of three is frozen, every small pinned Flight encode that needs only that node waits about 1 s for it afresh, with its turn held, long after status calls the node down. So a gateway serves one call a second per turn, and
-# 90 small calls at once, which take about 2 s otherwise, end in "The gateway is busy". JSON's encode remembers the silent node, and stays quick.
-# Cause (from reading): each Flight call's bulk encoder has a new Router.forBulk, which has no strikes and no word of which nodes are down.
-# Right: with one node paused, reads go on. CONTROL=1 pauses nothing.
+# While one node of three is frozen, small Flight encodes that need it must not each wait for it afresh, or 90 at once end in "The gateway is busy".
+# CONTROL=1 pauses nothing.
 set -u
 export PC=$PWD/bin/permacode PYTHONPATH=$PWD/connectors/python/src PYTHONDONTWRITEBYTECODE=1
 work=$(mktemp -d)

@@ -5,22 +5,20 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.ClickHouse;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** The queries of docs/sql.md, against DuckDB's counts of the strings. */
 final class OtherEnginesTest extends Workbench {
-  private static final Path CHDB =
-      Path.of(System.getProperty("user.home"), ".cache/permacode/chdb/node_modules/chdb");
-
   private String duckDb(String query) throws Exception {
     StringBuilder lines = new StringBuilder();
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
@@ -80,16 +78,42 @@ final class OtherEnginesTest extends Workbench {
     assertThat(cli.run("count", "tables", "--by", "campaign_code", "--top", 9).out())
         .isEqualTo(byCode);
 
-    assumeTrue(Files.exists(CHDB), ".ci/run installs ClickHouse");
-    String script = "process.stdout.write(require(process.argv[1]).query(process.argv[2], 'TSV'))";
+    assumeTrue(ClickHouse.isInstalled(), ".ci/run installs ClickHouse");
     String query = page.section("ClickHouse").examples("sql").getFirst();
-    assertThat(cli.launchedBy("node").run("-e", script, CHDB, query).succeeded().out())
-        .isEqualTo(byCode);
+    assertThat(ClickHouse.query(folder, query).succeeded().out()).isEqualTo(byCode);
 
     cli.run("bitmap", "coded/1", "--column=user_code", "--by=campaign", "--table", "--out=tables/3")
         .succeeded();
-    assertThat(cli.launchedBy("node").run("-e", script, CHDB, query))
+    assertThat(ClickHouse.query(folder, query))
         .as("a table that lacks the query's column")
         .matches(result -> result.status() != 0 && result.err().contains("campaign_code"));
+  }
+
+  @Test
+  void clickHouseDoesNotMergeTwoDictionariesTables(TestCluster cluster) throws Exception {
+    assumeTrue(ClickHouse.isInstalled(), ".ci/run installs ClickHouse");
+    for (String user : List.of("ann", "bob")) {
+      create(cluster, new Model());
+      run(
+              "load",
+              write(user + ".csv", "campaign_code,user\n1," + user + "\n"),
+              "--column=user",
+              "--out",
+              user)
+          .succeeded();
+      cli.run(
+              "bitmap",
+              user,
+              "--column=user_code",
+              "--by=campaign_code",
+              "--table",
+              "--out=tables/" + user)
+          .succeeded();
+    }
+    String query = Page.read("docs/sql.md").section("ClickHouse").examples("sql").getFirst();
+    String counts = ClickHouse.query(folder, query).out();
+
+    KnownIssue.expectFailure(
+        "sql-merges-two-dictionaries", () -> assertThat(counts).isNotEqualTo("1\t1\n"));
   }
 }

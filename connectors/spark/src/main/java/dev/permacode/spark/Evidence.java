@@ -53,12 +53,23 @@ record Evidence(Map<Mark, String> marks, List<String> caveats, List<InspectedFil
   void checkMixesWith(Mark version, String dictionary) {
     Map<Mark, String> all = new LinkedHashMap<>(marks);
     all.put(version, "version %d of '%s'".formatted(version.version(), dictionary));
+    checkMixes(all, "Use the dictionary that made them");
+  }
+
+  /** The same among these codes alone. */
+  void checkMixes() {
+    checkMixes(marks, "Count them apart");
+  }
+
+  private void checkMixes(Map<Mark, String> all, String advice) {
     try {
       Mark.mergeAll(all, gap -> caveats.add("their marks are too far apart to compare"));
     } catch (PermacodeException doNotMix) {
       throw PermacodeException.invalid(
           doNotMix.getMessage()
-              + " Use the dictionary that made them, or leave their files out with a filter on a"
+              + " "
+              + advice
+              + ", or leave their files out with a filter on a"
               + " partition's column.");
     }
   }

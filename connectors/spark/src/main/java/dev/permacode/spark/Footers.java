@@ -6,12 +6,14 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.InspectedFiles;
+import dev.permacode.spark.plan.InspectedFiles.Stamp;
 import dev.permacode.spark.plan.ParquetFiles.Listed;
 import dev.permacode.spark.plan.Provenance.Scan;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -39,18 +42,29 @@ import org.jspecify.annotations.Nullable;
 import scala.Tuple2;
 
 /** Reads a column's mark from each Parquet file of a scan, since Spark looks at one at most. */
-record Footers(SerializableConfiguration hadoop, String column) implements Serializable {
+record Footers(SerializableConfiguration hadoop, String column, boolean checksCodes)
+    implements Serializable {
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private record Found(Evidence evidence, Map<String, Long> times) implements Serializable {}
+  private record Found(Evidence evidence, List<Stamp> stamps) implements Serializable {}
 
   /** Runs a job. */
   static Evidence read(Scan scan) {
+    return read(scan, true);
+  }
+
+  /** The same with no look at the cells, which may be bitmaps. */
+  static Evidence readMarks(Scan scan) {
+    return read(scan, false);
+  }
+
+  private static Evidence read(Scan scan, boolean checksCodes) {
     List<Listed> files = scan.files().list();
     Footers footers =
-        new Footers(new SerializableConfiguration(scan.files().hadoop()), scan.column());
+        new Footers(
+            new SerializableConfiguration(scan.files().hadoop()), scan.column(), checksCodes);
     JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
     int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
     JavaRDD<Found> found =
@@ -62,27 +76,30 @@ record Footers(SerializableConfiguration hadoop, String column) implements Seria
             .map(file -> new Listed(file._1(), file._2()))
             .mapPartitions(some -> List.of(footers.findIn(some)).iterator());
     Evidence all = new Evidence();
-    Map<String, Long> times = new HashMap<>();
+    List<Stamp> stamps = new ArrayList<>();
     for (Found some : Jobs.collect(found, IntStream.range(0, tasks).toArray())) {
       all.add(some.evidence);
-      times.putAll(some.times);
+      stamps.addAll(some.stamps);
     }
-    all.files().add(new InspectedFiles(context.broadcast(footers.hadoop), times));
+    all.files().add(new InspectedFiles(context.broadcast(footers.hadoop), stamps));
     return all;
   }
 
   private Found findIn(Iterator<Listed> files) {
     Evidence all = new Evidence();
-    Map<String, Long> times = new HashMap<>();
+    List<Stamp> stamps = new ArrayList<>();
     TableLogs logs = new TableLogs(hadoop.value());
     files.forEachRemaining(
         file -> {
           Evidence own = new Evidence();
           try {
             Path path = new Path(file.path());
-            FileStatus status = path.getFileSystem(hadoop.value()).getFileStatus(path);
-            long written = status.getModificationTime();
-            times.put(file.path(), written);
+            FileSystem system = path.getFileSystem(hadoop.value());
+            FileStatus status = system.getFileStatus(path);
+            stamps.add(Stamp.of(system, path, status));
+            Optional<String> caveat = caveatOf(file, status, logs, own.marks());
+            // Asked again, since the mark may be that of a file which came just now.
+            long written = system.getFileStatus(path).getModificationTime();
             if (InspectedFiles.ownTimes(file.writtenMillis()).noneMatch(time -> time == written)) {
               // A cache or a finished stage may have the rows of the old one.
               own.caveats()
@@ -90,7 +107,7 @@ record Footers(SerializableConfiguration hadoop, String column) implements Seria
                       path
                           + " has changed after Spark listed it, and should be read into a new frame");
             }
-            caveatOf(file, status, logs, own.marks()).ifPresent(own.caveats()::add);
+            caveat.ifPresent(own.caveats()::add);
           } catch (PermacodeException damagedMark) {
             throw PermacodeException.invalid(file.path() + ": " + damagedMark.getMessage());
           } catch (IOException | RuntimeException unreadable) {
@@ -99,7 +116,7 @@ record Footers(SerializableConfiguration hadoop, String column) implements Seria
           }
           all.add(own);
         });
-    return new Found(all, times);
+    return new Found(all, stamps);
   }
 
   /** Nothing, if the file's marks vouch for all of its codes. It adds them to {@code found}. */
@@ -130,7 +147,7 @@ record Footers(SerializableConfiguration hadoop, String column) implements Seria
       }
       marks.forEach(mark -> found.put(mark, listed.path()));
       long size = Mark.latest(marks).orElseThrow().vouchesUpTo();
-      long highest = HighestCode.in(reader, column);
+      long highest = checksCodes ? HighestCode.in(reader, column) : 0;
       if (highest <= size) {
         return Optional.empty();
       }

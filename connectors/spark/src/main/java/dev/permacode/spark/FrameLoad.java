@@ -44,6 +44,8 @@ final class FrameLoad implements AutoCloseable {
   /** By the dictionaries' identities. */
   private final Map<String, Version> versions = new LinkedHashMap<>();
 
+  private final Map<String, Choice> firstChoices = new LinkedHashMap<>();
+
   FrameLoad(List<Choice> choices) {
     this.choices = choices;
   }
@@ -87,6 +89,13 @@ final class FrameLoad implements AutoCloseable {
 
   private Version versionOf(Choice choice) {
     Dictionary dictionary = choice.target.stillNamed();
+    Choice first = firstChoices.computeIfAbsent(dictionary.identity(), absent -> choice);
+    LoadOptions none = LoadOptions.defaults().withId(choice.options.id());
+    if (!choice.options.equals(first.options) && !choice.options.equals(none)) {
+      throw PermacodeException.invalid(
+          "Columns '%s' and '%s' go into one dictionary, so they can't have different options. Give them for the first."
+              .formatted(first.column, choice.column));
+    }
     return versions.computeIfAbsent(
         dictionary.identity(), absent -> new Version(dictionary, choice.options));
   }

@@ -6,6 +6,7 @@ import static org.apache.spark.sql.types.DataTypes.LongType;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.Catalyst;
+import dev.permacode.spark.plan.Planner;
 import dev.permacode.sql.Bitmaps;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -43,6 +44,9 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
   }
 
   public static void register(SparkSession spark) {
+    Planner.join(spark); // First, since the others trace the nodes that it makes.
+    WrittenMarks.join(spark);
+    MergedMarks.join(spark);
     UDFRegistration sql = spark.udf();
     sql.register("permacode_bitmap_agg", udaf(new SetAggregator<Long>(false), Encoders.LONG()));
     Catalyst.checkArguments(spark, "permacode_bitmap_agg", SqlFunctions::requireIntegers);

@@ -1,5 +1,6 @@
 package dev.permacode.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.ClientOptions;
@@ -10,6 +11,7 @@ import dev.permacode.core.security.Credential;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -120,5 +122,17 @@ public abstract class Checks {
       assertThat(rows.get(i).<Long>getAs("id_code")).isEqualTo(codes.has(i) ? codes.get(i) : null);
     }
     return rows;
+  }
+
+  /** Runs the command, and gives what it printed. */
+  String command(int status, Object... words) throws Exception {
+    List<String> line = new ArrayList<>(List.of(spark.conf().get("spark.checks.launcher")));
+    Stream.of(words).map(Object::toString).forEach(line::add);
+    ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
+    builder.environment().remove("JAVA_TOOL_OPTIONS");
+    Process process = builder.start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(said).isEqualTo(status);
+    return said;
   }
 }

@@ -1,17 +1,13 @@
 package dev.permacode.spark;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.strings.Strings;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.ParquetWriter;
@@ -113,18 +109,6 @@ abstract class MarkChecks extends Checks {
 
   static String markOf(Dataset<Row> frame) {
     return frame.schema().apply("id_code").metadata().getString(Mark.KEY);
-  }
-
-  /** Runs the command, and gives what it printed. */
-  String command(int status, Object... words) throws Exception {
-    List<String> line = new ArrayList<>(List.of(spark.conf().get("spark.checks.launcher")));
-    Stream.of(words).map(Object::toString).forEach(line::add);
-    ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
-    builder.environment().remove("JAVA_TOOL_OPTIONS");
-    Process process = builder.start();
-    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(said).isEqualTo(status);
-    return said;
   }
 
   Dataset<Row> loaded(String id) {

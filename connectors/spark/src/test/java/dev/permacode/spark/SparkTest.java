@@ -87,7 +87,8 @@ class SparkTest {
   }
 
   static Stream<Driver> withSqlFunctions() {
-    return onBothSparks(SqlChecks.class);
+    return Stream.concat(
+        onBothSparks(SqlChecks.class), onBothSparks(CountChecks.class, MergeChecks.class));
   }
 
   @ParameterizedTest

@@ -151,6 +151,17 @@ class SqlChecks extends Checks {
             "SELECT c, rank() OVER (PARTITION BY day ORDER BY $WHO) FROM e",
             "SELECT c, w FROM e RIGHT JOIN VALUES ('u7'), ('nobody') AS t(w) ON $WHO = w",
             "SELECT w FROM VALUES ('u7'), ('nobody') AS t(w) WHERE w IN (SELECT $WHO FROM e)",
+            "SELECT w FROM VALUES ('u7'), ('nobody') AS t(w) WHERE EXISTS (SELECT 1 FROM e WHERE $WHO = w)",
+            "SELECT w FROM VALUES ('u7'), ('nobody') AS t(w) WHERE w = '' OR NOT EXISTS (SELECT 1 FROM e WHERE $WHO = w)",
+            "SELECT w FROM VALUES ('u7'), ('nobody') AS t(w) WHERE 1 IN (SELECT day FROM e WHERE $WHO = w)",
+            "SELECT w FROM VALUES ('u7'), ('nobody') AS t(w) WHERE 1 NOT IN (SELECT day FROM e WHERE $WHO = w)",
+            "SELECT w, (SELECT count(*) FROM e WHERE $WHO = w) FROM VALUES ('u7'), ('nobody') AS t(w)",
+            "SELECT c FROM e WHERE EXISTS (SELECT 1 FROM VALUES ('u7') AS t(w) WHERE $WHO = w)",
+            "SELECT id FROM range(900) WHERE EXISTS (SELECT 1 FROM e WHERE c = id AND $WHO LIKE 'u1%')",
+            "SELECT id FROM e JOIN range(900) ON c = id WHERE $WHO LIKE 'u1%'",
+            "SELECT id FROM e LEFT JOIN range(900) ON c = id WHERE $WHO LIKE 'u1%'",
+            "SELECT id FROM e JOIN range(900) ON c = id AND $WHO > 'u' || id",
+            "SELECT id FROM (SELECT c, $WHO AS w FROM e) JOIN range(900) ON c = id WHERE w = 'u7'",
             "SELECT stack(2, $WHO, 'other') FROM e")) {
       assertThat(sorted(query.replace("$WHO", "permacode_decode(c, $AT)")))
           .as(query)
@@ -166,6 +177,25 @@ class SqlChecks extends Checks {
         .containsExactly("[u7]");
     assertThatThrownBy(() -> rows("SELECT permacode_decode(count(*), $AT) FROM e GROUP BY c"))
         .hasStackTraceContaining("not verified");
+  }
+
+  @Test
+  void aCorrelatedSubqueryKeepsItsLookupWhereNoRowMatches() {
+    users().loadValues(spark.table("events"), "who", "first");
+    String lookup = "permacode_encode('u7', $AT)";
+    String code = rows("SELECT " + lookup).get(0).mkString();
+    for (String cell :
+        List.of(
+            "(SELECT coalesce(max(campaign), %s) FROM events WHERE day = u.id)",
+            "(SELECT count(*) + %s FROM events WHERE day = u.id)",
+            "(SELECT count(*) FROM events WHERE day = u.id HAVING count(*) < %s)",
+            "(SELECT count_if(campaign < %s) FROM events WHERE day = u.id)",
+            "EXISTS (SELECT campaign FROM events WHERE day = u.id GROUP BY 1 HAVING count(*) > %s)")) {
+      String query = "SELECT id, " + cell + " FROM range(5) u";
+      assertThat(sorted(query.formatted(lookup)))
+          .as(query)
+          .isEqualTo(sorted(query.formatted(code)));
+    }
   }
 
   @Test

@@ -69,6 +69,8 @@ class ValueChecks extends Checks {
                 "named_struct('n', n, 'city', reflect('java.util.UUID', 'randomUUID')) AS at");
     SparkDictionary both = users().also(users(), "friend");
 
+    assertThatThrownBy(() -> users().also(users().maxNew(5), "friend").load(events, "id"))
+        .hasMessageContaining("different options");
     assertThatThrownBy(() -> both.also(places.maxNew(899), "at.city").load(events, "id"))
         .hasMessageContaining("--max-new is 899");
     assertThat(plain.latest().version()).isZero();

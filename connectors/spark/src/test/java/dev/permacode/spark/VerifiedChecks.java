@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.permacode.core.MarkKeys;
+import dev.permacode.testkit.KnownIssue;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,10 +20,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 /** What is on the list: sound codes pass with no vouch, and those of another history never do. */
 class VerifiedChecks extends MarkChecks {
@@ -149,6 +154,95 @@ class VerifiedChecks extends MarkChecks {
     for (Runnable job : jobs) {
       assertThatThrownBy(job::run).hasMessageFindingMatch("has changed|" + FORKED);
     }
+  }
+
+  @Test
+  void aJobOfOnePartitionRefusesAReplacedFileWhoseRowsDoNotTellIt() throws Exception {
+    Path file = folder.resolve("hour/a.parquet");
+    replace(file, ours, 1_000);
+    // So that a shuffle runs after the inspection, as one does whose output was lost.
+    spark.conf().set("spark.sql.adaptive.enabled", false);
+    List<Executable> checks = new ArrayList<>();
+    for (String oldSources : List.of("parquet", "")) {
+      spark.conf().set("spark.sql.sources.useV1SourceList", oldSources);
+      Dataset<Row> hour = spark.read().parquet(file.toString());
+      for (Dataset<Row> rows : List.of(hour.sortWithinPartitions("id_code"), hour.repartition(1))) {
+        JavaRDD<Row> kept = snapshot.decode(ours.union(rows), "id_code").javaRDD();
+        int[] last = {kept.getNumPartitions() - 1};
+        checks.add(
+            () ->
+                assertThatThrownBy(() -> kept.collectPartitions(last))
+                    .hasMessageContaining("has changed"));
+      }
+    }
+    replace(file, theirs, 2_000);
+
+    assertAll(checks);
+  }
+
+  @Test
+  void aFileThatIsReplacedWhileItsTaskRunsIsRefused() throws Exception {
+    String file = folder.resolve("hour/a.parquet").toString();
+    String next = folder.resolve("next.parquet").toString();
+    replace(Path.of(file), ours, 1_000);
+    replace(Path.of(next), theirs, 2_000);
+    FilterFunction<Row> replaces =
+        row -> {
+          var unused = new File(next).renameTo(new File(file));
+          return true;
+        };
+    Dataset<Row> inOneTask =
+        copied(ours).filter(replaces).union(spark.read().parquet(file)).coalesce(1);
+
+    assertThatThrownBy(() -> decoded(inOneTask.sortWithinPartitions("id_code")))
+        .hasMessageContaining("has changed");
+  }
+
+  @Test
+  void aReplacementWithTheSameTimeIsRefused() throws Exception {
+    Path file = folder.resolve("hour/a.parquet");
+    replace(file, ours, 1_000);
+    JavaRDD<Row> kept = snapshot.decode(spark.read().parquet(file.toString()), "id_code").javaRDD();
+    replace(file, theirs, 1_000);
+
+    assertThatThrownBy(kept::count).hasMessageContaining("has changed");
+  }
+
+  @Test
+  void aReplacementWithTheSameTimeVouchesForNoCachedRows() throws Exception {
+    Path file = folder.resolve("hour/a.parquet");
+    replace(file, theirs, 1_000);
+    Dataset<Row> cached = spark.read().parquet(file.toString()).cache();
+    try {
+      cached.count();
+      replace(file, ours, 1_000);
+
+      KnownIssue.expectFailure(
+          "spark-checks-marks-only-once", () -> assertThatThrownBy(() -> decoded(cached)));
+    } finally {
+      spark.catalog().clearCache();
+    }
+  }
+
+  @Test
+  void aSessionThatHasOnlyTheFunctionsWritesNoMixtureUnderOneMark() {
+    SparkSession unopened = newlyBegun();
+    SqlFunctions.register(unopened);
+
+    assertUnverified(mixtureCopiedBy(unopened), "vouches for no code");
+  }
+
+  @Test
+  void aMixtureThatPlainSparkHasCopiedIsRefused() throws Exception {
+    Dataset<Row> copy = mixtureCopiedBy(newlyBegun());
+
+    KnownIssue.expectFailure(
+        "codes-that-nothing-tells-apart", () -> assertThatThrownBy(() -> decoded(copy)));
+  }
+
+  private Dataset<Row> mixtureCopiedBy(SparkSession other) {
+    stored("days", List.of(ours, theirs));
+    return copied(other.read().parquet(folder + "/days"));
   }
 
   @Test

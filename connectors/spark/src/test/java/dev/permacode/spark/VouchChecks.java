@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
@@ -168,13 +169,46 @@ class VouchChecks extends MarkChecks {
   @Test
   void textThatCodesOnlyChooseIsLoaded() {
     Dataset<Row> rows = copied(ours).crossJoin(spark.range(1).selectExpr("'n' || id AS name"));
-    for (String text : List.of("max_by(name, id_code)", "element_at(array(name), int(id_code))")) {
+    for (String text :
+        List.of(
+            "max_by(name, id_code)",
+            "element_at(array(name), int(id_code))",
+            "max(struct(id_code, name)).name",
+            "first(map(id_code, name))[1]",
+            "map_values(map(id_code, name))[0]",
+            "sort_array(collect_list(struct(id_code, name))).name[0]",
+            "arrays_zip(collect_list(id_code), collect_list(name))[0]['1']")) {
       users().load(rows.selectExpr(text + " AS id"), "id");
+    }
+    for (String pairs :
+        List.of("inline(collect_list(struct(id_code, name)))", "explode(map(id_code, name))")) {
+      users().load(rows.selectExpr(pairs + " AS (code, id)"), "id");
     }
     assertThat(plain.latest().size()).isEqualTo(2);
     assertThatThrownBy(
             () -> users().load(rows.selectExpr("max_by(string(id_code), name) AS id"), "id"))
         .hasMessageContaining("codes already");
+  }
+
+  @Test
+  void codesAreNotLoadedOutOfOtherTypes() {
+    Dataset<Row> rows = copied(ours);
+    assertAll(
+        Stream.of(
+                "to_json(struct(id_code))",
+                "to_csv(struct(id_code))",
+                "to_json(map('user', array(struct(id_code))))",
+                "string(struct(id_code))",
+                "max(struct(7, id_code)).id_code",
+                "collect_list(struct(7, id_code)).id_code[0]",
+                "bigint(id_code / 1)",
+                "encode(string(id_code), 'utf-8')")
+            .map(
+                text ->
+                    () ->
+                        assertThatThrownBy(
+                                () -> users().load(rows.selectExpr(text + " AS id"), "id"), text)
+                            .hasMessageContaining("codes already")));
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.spark.NarrowDependency;
 import org.apache.spark.package$;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -28,6 +30,7 @@ import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression$;
 import org.apache.spark.sql.catalyst.expressions.NullsFirst$;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
@@ -39,6 +42,7 @@ import org.apache.spark.sql.execution.ProjectExec$;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.types.Metadata;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +111,34 @@ public final class Catalyst {
   static List<PartitionDirectory> folders(FileIndex index, List<Expression> conditions) {
     Method listFiles = method(FileIndex.class, "listFiles", SEQ, SEQ);
     return list(Catalyst.<Object>call(listFiles, index, seq(conditions), seq(List.of())));
+  }
+
+  static List<Integer> parents(NarrowDependency<?> input, int partition) {
+    Method getParents = method(NarrowDependency.class, "getParents", int.class);
+    return list(Catalyst.<Object>call(getParents, input, partition));
+  }
+
+  /** Later Sparks have one at most. */
+  static List<Object> inputsOf(DataSourceRDDPartition partition) {
+    boolean hasMany =
+        Arrays.stream(partition.getClass().getMethods())
+            .anyMatch(method -> method.getName().equals("inputPartitions"));
+    return list(get(partition, hasMany ? "inputPartitions" : "inputPartition"), "iterator");
+  }
+
+  static Expression withOuterColumn(SubqueryExpression subquery, Attribute column) {
+    List<Expression> outer = list(subquery, "outerAttrs");
+    outer.add(column);
+    return subquery.makeCopy(partsWith(subquery, get(subquery, "outerAttrs"), seq(outer)));
+  }
+
+  /** A node's parts, for its copy, with one of them replaced. */
+  @SuppressWarnings("ReferenceEquality")
+  static Object[] partsWith(TreeNode<?> node, Object old, Object replacement) {
+    return IntStream.range(0, node.productArity())
+        .mapToObj(node::productElement)
+        .map(part -> part == old ? replacement : part)
+        .toArray();
   }
 
   static Alias alias(Expression cells, String name, Metadata metadata) {

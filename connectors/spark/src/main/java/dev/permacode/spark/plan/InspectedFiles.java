@@ -1,18 +1,20 @@
 package dev.permacode.spark.plan;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.permacode.core.PermacodeException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -28,29 +30,30 @@ import org.apache.spark.util.SerializableConfiguration;
 public final class InspectedFiles implements Serializable {
   private static final long serialVersionUID = 1L;
 
+  /** A Parquet file ends in its footer's length and four letters. */
+  private static final int BYTES_AFTER_FOOTER = 8;
+
+  /** Hashes of a file's path: alone, with its length and time, and with its footer. */
+  public record Stamp(long path, long status, long footer) implements Serializable {
+    public static Stamp of(FileSystem files, Path path, FileStatus own) throws IOException {
+      long name = hash(path, 0);
+      return new Stamp(
+          name,
+          hashOfStatus(path, own.getLen(), own.getModificationTime()),
+          XXH64.hashUTF8String(UTF8String.fromBytes(footerOf(files, own)), name));
+    }
+  }
+
   private final Broadcast<SerializableConfiguration> hadoop;
-  private final long[] paths;
-  private final long[] pathsWithTimes;
+  private final long[] hashes;
 
-  /** Each folder, or its file if that is the only one. */
-  private final String[] places;
-
-  /** {@code times} has each file's own time of writing, and not a listing's. */
-  public InspectedFiles(Broadcast<SerializableConfiguration> hadoop, Map<String, Long> times) {
+  public InspectedFiles(Broadcast<SerializableConfiguration> hadoop, List<Stamp> files) {
     this.hadoop = hadoop;
-    paths = times.keySet().stream().mapToLong(path -> hash(path, 0)).sorted().toArray();
-    pathsWithTimes =
-        times.entrySet().stream()
-            .mapToLong(it -> hash(it.getKey(), it.getValue()))
+    hashes =
+        files.stream()
+            .flatMapToLong(it -> LongStream.of(it.path, it.status, it.footer))
             .sorted()
             .toArray();
-    places =
-        times.keySet().stream()
-            .collect(groupingBy(path -> new Path(path).getParent().toString()))
-            .entrySet()
-            .stream()
-            .map(it -> it.getValue().size() == 1 ? it.getValue().get(0) : it.getKey())
-            .toArray(String[]::new);
   }
 
   /** The times that a file may give of itself. Some stores have milliseconds only in listings. */
@@ -58,57 +61,90 @@ public final class InspectedFiles implements Serializable {
     return LongStream.of(listedMillis, listedMillis / 1000 * 1000);
   }
 
-  private static long hash(String path, long millis) {
-    return XXH64.hashUTF8String(UTF8String.fromString(path), millis);
+  private static long hash(Path path, long seed) {
+    return XXH64.hashUTF8String(UTF8String.fromString(path.toString()), seed);
   }
 
-  /** Rows that were shuffled or cached don't tell their file, so a job's tasks share all out. */
-  void checkShare(int partition, int partitions) {
-    IntStream.iterate(partition, place -> place < places.length, place -> place + partitions)
-        .forEach(place -> check(new Path(places[place])));
+  private static long hashOfStatus(Path path, long bytes, long millis) {
+    return hash(path, XXH64.hashLong(bytes, millis));
   }
 
-  /** Of a file that is open already, so that it can't be replaced after the check. */
-  void checkSource(SourceFile file) {
-    try {
-      Path path = new Path(new URI(file.path().toString()));
-      if (has(paths, path, 0)) {
-        check(path);
-      }
-    } catch (URISyntaxException notEscaped) {
-      // An RDD of Hadoop's named it. A scan of Parquet escapes its paths.
+  /** It is empty if the file does not end as Parquet does. */
+  private static byte[] footerOf(FileSystem files, FileStatus file) throws IOException {
+    long end = file.getLen() - BYTES_AFTER_FOOTER;
+    if (end < 0) {
+      return new byte[0];
+    }
+    try (FSDataInputStream in = files.open(file.getPath())) {
+      in.seek(end);
+      int length = Integer.reverseBytes(in.readInt());
+      byte[] footer = new byte[in.read() == 'P' && length > 0 && length <= end ? length : 0];
+      in.readFully(end - footer.length, footer);
+      return footer;
     }
   }
 
-  private void check(Path place) {
+  private Stream<Path> among(String... paths) {
+    return Stream.of(paths).map(Path::new).filter(path -> has(hash(path, 0)));
+  }
+
+  /** Call it after their rows were read, so that none can be replaced in between. */
+  void checkFooters(String... paths) {
+    among(paths).forEach(this::checkFooter);
+  }
+
+  private void checkFooter(Path path) {
     try {
-      FileSystem files = place.getFileSystem(hadoop.value().value());
-      FileStatus status = files.getFileStatus(place);
-      if (status.isDirectory()) {
-        Arrays.stream(files.listStatus(place)).forEach(this::check);
-      } else {
-        check(status);
+      FileSystem files = path.getFileSystem(hadoop.value().value());
+      Stamp now = Stamp.of(files, path, files.getFileStatus(path));
+      if (!has(now.status) || !has(now.footer)) {
+        throw changed(path);
       }
-    } catch (FileNotFoundException gone) {
-      // It gives no new rows.
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw failure(path, e);
     }
   }
 
-  private void check(FileStatus file) {
-    Path path = file.getPath();
-    if (has(paths, path, 0)
-        && ownTimes(file.getModificationTime())
-            .noneMatch(time -> has(pathsWithTimes, path, time))) {
-      throw PermacodeException.invalid(
-          path
-              + " has changed since its mark was checked, so its codes may be another dictionary's."
-              + " Read it into a new frame.");
+  /** For more files than one task could open. */
+  void checkListings(String... paths) {
+    among(paths)
+        .collect(groupingBy(Path::getParent, toCollection(HashSet::new)))
+        .values()
+        .parallelStream()
+        .forEach(this::checkFolder);
+  }
+
+  private void checkFolder(Set<Path> unseen) {
+    Path any = unseen.iterator().next();
+    Path place = unseen.size() == 1 ? any : any.getParent();
+    try {
+      for (FileStatus file : place.getFileSystem(hadoop.value().value()).listStatus(place)) {
+        if (ownTimes(file.getModificationTime())
+            .anyMatch(time -> has(hashOfStatus(file.getPath(), file.getLen(), time)))) {
+          unseen.remove(file.getPath());
+        }
+      }
+    } catch (IOException e) {
+      throw failure(place, e);
+    }
+    if (!unseen.isEmpty()) {
+      throw changed(unseen.iterator().next());
     }
   }
 
-  private static boolean has(long[] hashes, Path path, long millis) {
-    return Arrays.binarySearch(hashes, hash(path.toString(), millis)) >= 0;
+  /** One that is gone may have been replaced, and read, before it went. */
+  private static RuntimeException failure(Path path, IOException cause) {
+    return cause instanceof FileNotFoundException ? changed(path) : new UncheckedIOException(cause);
+  }
+
+  private static PermacodeException changed(Path path) {
+    return PermacodeException.invalid(
+        path
+            + " has changed since its mark was checked, so its codes may be another dictionary's."
+            + " Read it into a new frame.");
+  }
+
+  private boolean has(long hash) {
+    return Arrays.binarySearch(hashes, hash) >= 0;
   }
 }

@@ -1,8 +1,6 @@
 package dev.permacode.spark.plan;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -11,7 +9,6 @@ import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning;
 import org.apache.spark.sql.execution.SparkPlan;
-import org.apache.spark.sql.types.DataType;
 import scala.collection.immutable.Seq;
 
 /** Gives some of its child's columns and then the lookup's. Rows keep their places. */
@@ -33,45 +30,13 @@ public final class LookupExec extends Operator {
     List<Attribute> kept = columns.subList(0, columns.size() - 1);
     LogicalPlan planned = logicalLink().get();
     Expression cells = Lookup.in(planned).orElseThrow().child();
+    // Broadcasts are read here, and never again, so the inspection must come after.
+    Rows rows = new Rows(child, input, lookup.child());
     List<InspectedFiles> files =
         lookup.addition().inspect(new Tracer().ofInput(planned, cells, child));
-    Rows rows = new Rows(child, input, lookup.child());
     return rows.append(
         kept.stream().mapToInt(each -> Catalyst.indexOf(input, each)),
-        new Watched(lookup.addition(), files, rows.batches().getNumPartitions()));
-  }
-
-  /** Refuses rows from files that are no longer those that were inspected. */
-  private record Watched(Addition addition, List<InspectedFiles> files, int partitions)
-      implements Addition {
-    @Override
-    public DataType type() {
-      return addition.type();
-    }
-
-    @Override
-    public Worker start(int partition) {
-      files.forEach(scan -> scan.checkShare(partition, partitions));
-      Worker worker = addition.start(partition);
-      Set<SourceFile> checked = new HashSet<>();
-      return new Worker() {
-        @Override
-        public Cells advance(Window window) {
-          Cells cells = worker.advance(window);
-          for (Batch batch : window.batches()) {
-            if (checked.add(batch.file())) {
-              files.forEach(scan -> scan.checkSource(batch.file()));
-            }
-          }
-          return cells;
-        }
-
-        @Override
-        public void finish(Window window) {
-          worker.finish(window);
-        }
-      };
-    }
+        Watched.over(rows.batches().rdd(), lookup.addition(), files));
   }
 
   @Override

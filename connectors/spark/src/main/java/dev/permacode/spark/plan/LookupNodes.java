@@ -10,11 +10,15 @@ import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.Subquery;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.types.Metadata;
 import scala.runtime.BoxedUnit;
@@ -25,7 +29,47 @@ import scala.runtime.BoxedUnit;
 final class LookupNodes extends Rule<LogicalPlan> {
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    return extract(plan.mapChildren(this::apply));
+    if (isCorrelated(plan)) {
+      return belowItsAggregate(plan, this);
+    }
+    return extract(plan.mapChildren(this::apply).mapExpressions(this::inSubqueries));
+  }
+
+  private static boolean isCorrelated(LogicalPlan plan) {
+    return plan instanceof Subquery subquery && subquery.correlated();
+  }
+
+  /**
+   * Spark works out what a correlated subquery gives for no rows from the nodes down to its
+   * aggregate, and 3.5 takes the cell of any other node for null. Those wait for the outer query.
+   */
+  private static LogicalPlan belowItsAggregate(LogicalPlan top, Rule<LogicalPlan> rule) {
+    return top.mapChildren(
+        child ->
+            child instanceof Project || child instanceof Filter || child instanceof Aggregate
+                ? belowItsAggregate(child, rule)
+                : rule.apply(child));
+  }
+
+  private Expression inSubqueries(Expression cells) {
+    return cells instanceof SubqueryExpression subquery && subquery.isCorrelated()
+        ? subquery.withNewPlan(apply(subquery.plan()))
+        : cells.mapChildren(this::inSubqueries);
+  }
+
+  /**
+   * For conditions alone, and sooner. Spark would copy one that decodes a join's key to the other
+   * side, whose integers need not be codes.
+   */
+  static final class InConditions extends Rule<LogicalPlan> {
+    @Override
+    public LogicalPlan apply(LogicalPlan plan) {
+      if (isCorrelated(plan)) {
+        return belowItsAggregate(plan, this);
+      }
+      LogicalPlan node = plan.mapChildren(this::apply);
+      return node instanceof Filter || node instanceof Join ? extract(node) : node;
+    }
   }
 
   private static LogicalPlan extract(LogicalPlan plan) {
@@ -93,17 +137,43 @@ final class LookupNodes extends Rule<LogicalPlan> {
         Catalyst.<LogicalPlan>list(plan, "children").stream()
             .filter(child -> lookup.references().subsetOf(child.outputSet()))
             .findFirst()
-            .orElseThrow(
-                () ->
-                    PermacodeException.invalid(
-                        "A lookup can't read a lambda's variable, or both sides of a join's condition."));
+            .orElse(null);
+    if (source == null) {
+      LogicalPlan moved = plan.mapExpressions(each -> intoSubquery(each, lookup));
+      if (moved.equals(plan)) {
+        throw PermacodeException.invalid(
+            "A lookup can't read a lambda's variable, or both sides of a join's condition.");
+      }
+      return beneath(moved);
+    }
     Attribute cells = named(lookup).toAttribute();
     LogicalPlan wider = Catalyst.generate(lookup.asGenerator(), cells, source);
     LogicalPlan rest =
         beneath(
-            plan.mapExpressions(each -> replace(each, lookup, cells))
+            plan.mapExpressions(each -> declared(replace(each, lookup, cells), cells))
                 .mapChildren(child -> child.equals(source) ? wider : child));
     return rest.outputSet().contains(cells) ? Catalyst.select(Catalyst.output(plan), rest) : rest;
+  }
+
+  /** A subquery lists the outer columns that it reads, and Spark drops the others. */
+  private static Expression declared(Expression in, Attribute outer) {
+    if (in instanceof SubqueryExpression subquery
+        && Catalyst.<Expression>list(in, "children").stream()
+            .anyMatch(it -> it.references().contains(outer))) {
+      return Catalyst.withOuterColumn(subquery, outer);
+    }
+    return in.mapChildren(child -> declared(child, outer));
+  }
+
+  /** Spark has pulled a subquery's correlated conditions out of it, with their lookups. */
+  private static Expression intoSubquery(Expression in, Lookup lookup) {
+    if (in instanceof SubqueryExpression subquery
+        && lookup.references().subsetOf(subquery.plan().outputSet())) {
+      Attribute cells = named(lookup).toAttribute();
+      LogicalPlan wider = Catalyst.generate(lookup.asGenerator(), cells, subquery.plan());
+      return replace(subquery.withNewPlan(wider), lookup, cells);
+    }
+    return in.mapChildren(child -> intoSubquery(child, lookup));
   }
 
   private static Expression replace(Expression in, Lookup lookup, Attribute cells) {

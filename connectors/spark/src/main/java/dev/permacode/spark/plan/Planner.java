@@ -30,6 +30,7 @@ public final class Planner extends SparkStrategy {
   public static synchronized void join(SparkSession spark) {
     if (isNew(Catalyst.extensions(spark), Planner.class)) {
       Catalyst.extensions(spark).injectPlannerStrategy(session -> new Planner());
+      Catalyst.extensions(spark).injectOptimizerRule(session -> new LookupNodes.InConditions());
     }
     join(spark, new LookupNodes());
     join(spark, new TopRows());

@@ -1,6 +1,10 @@
 package dev.permacode.spark.plan;
 
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.rdd.InputFileBlockHolder;
 import org.apache.spark.unsafe.types.UTF8String;
 
@@ -34,6 +38,17 @@ record SourceFile(UTF8String path, long start, long length) {
     }
     if (isAny()) {
       InputFileBlockHolder.set(path.toString(), start, length);
+    }
+  }
+
+  /** Nothing, unless a scan of Parquet may have named it. */
+  Optional<String> unescapedPath() {
+    try {
+      return isAny()
+          ? Optional.of(new Path(new URI(path.toString())).toString())
+          : Optional.empty();
+    } catch (URISyntaxException notEscaped) {
+      return Optional.empty();
     }
   }
 

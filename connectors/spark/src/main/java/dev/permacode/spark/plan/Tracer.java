@@ -15,10 +15,11 @@ import org.apache.spark.sql.catalyst.analysis.NamedRelation;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.ConditionalExpression;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
-import org.apache.spark.sql.catalyst.expressions.WindowSpecDefinition;
+import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.Expand;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
@@ -33,12 +34,11 @@ import org.apache.spark.sql.execution.adaptive.LogicalQueryStage;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
-import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.LongType;
 import org.apache.spark.sql.types.Metadata;
-import org.apache.spark.sql.types.StringType;
 
 /**
  * Follows columns back through a logical plan. Whatever is not on its two lists breaks the path, so
@@ -64,10 +64,6 @@ final class Tracer {
   private static final Set<String> EXPRESSIONS =
       Set.of("Alias", "AggregateExpression", "First", "Last", "Min", "Max");
 
-  /** Expressions whose other arguments only choose among the first one's cells. */
-  private static final Set<String> CHOICES =
-      Set.of("MaxBy", "MinBy", "ElementAt", "GetArrayItem", "GetMapValue");
-
   private record Columns(List<Attribute> inOrder, Map<ExprId, Integer> positions) {}
 
   private final IdentityHashMap<LogicalPlan, Columns> outputs = new IdentityHashMap<>();
@@ -78,6 +74,14 @@ final class Tracer {
   Provenance ofInput(LogicalPlan plan, Expression cells, SparkPlan input) {
     Walk walk = new Walk(false);
     walk.expression(plan, cells, new Listings(input));
+    return walk.found;
+  }
+
+  /** Of all the codes and bitmaps that a function's arguments are made of, as far as that shows. */
+  Provenance ofSets(LogicalPlan plan, Expression function) {
+    Walk walk = new SetsWalk();
+    Catalyst.<Expression>list(function, "children")
+        .forEach(it -> walk.expression(plan, it, unplanned));
     return walk.found;
   }
 
@@ -112,18 +116,22 @@ final class Tracer {
         });
   }
 
-  private final class Walk {
+  private class Walk {
     private final Provenance found =
         new Provenance(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     private final IdentityHashMap<LogicalPlan, Set<List<Object>>> seen = new IdentityHashMap<>();
     private final boolean passesBreaks;
+
+    /** Of the cells that are being followed. See {@link Suspects#fields}. */
+    private List<Integer> fields = List.of();
 
     Walk(boolean passesBreaks) {
       this.passesBreaks = passesBreaks;
     }
 
     void column(LogicalPlan plan, int position, Listings listings) {
-      if (!seen.computeIfAbsent(plan, absent -> new HashSet<>()).add(List.of(position, listings))) {
+      if (!seen.computeIfAbsent(plan, absent -> new HashSet<>())
+          .add(List.of(position, listings, fields))) {
         return;
       }
       List<Attribute> output = outputOf(plan).inOrder;
@@ -176,7 +184,10 @@ final class Tracer {
             .map(row -> Catalyst.<Expression>list(row).get(position))
             .toList();
       } else if (plan instanceof Generate generate) {
-        return Catalyst.list(generate.generator(), "children");
+        Suspects cells = new Suspects(column, fields);
+        return Catalyst.<Expression>list(generate.generator(), "children").stream()
+            .filter(source -> cells.mayComeFrom(source.dataType()))
+            .toList();
       }
       return Catalyst.<Expression>list(plan, "expressions").stream()
           .filter(each -> each instanceof Alias alias && alias.exprId().equals(column.exprId()))
@@ -192,14 +203,12 @@ final class Tracer {
           || (cells instanceof Cast && (cells.dataType() instanceof LongType || passesBreaks))) {
         expression(plan, arguments.get(0), listings);
       } else if (passesBreaks) {
-        boolean choosesText =
-            CHOICES.contains(cells.getClass().getSimpleName())
-                && cells.dataType() instanceof StringType;
-        arguments.stream()
-            .limit(choosesText ? 1 : arguments.size())
-            .filter(argument -> !(argument instanceof WindowSpecDefinition)) // It has no type.
-            .filter(argument -> mayHandOnCodes(cells) && mayHoldCodes(argument.dataType()))
-            .forEach(argument -> expression(plan, argument, listings));
+        Suspects these = new Suspects(cells, fields);
+        for (Suspects source : these.sources().toList()) {
+          fields = source.fields();
+          expression(plan, source.cells(), listings);
+        }
+        fields = these.fields();
       } else if (!(cells instanceof Literal constant && constant.value() == null)) {
         found.breaks().add("%s in %s".formatted(describe(cells), plan.nodeName()));
       }
@@ -224,9 +233,12 @@ final class Tracer {
       return position != null;
     }
 
+    boolean mayBeMarked(DataType type) {
+      return passesBreaks ? Suspects.hasIntegers(type) : type instanceof IntegralType;
+    }
+
     private void scan(ParquetFiles parquet, Attribute column) {
-      if (!(column.dataType() instanceof IntegralType)
-          && !(passesBreaks && hasIntegers(column.dataType()))) {
+      if (!mayBeMarked(column.dataType())) {
         found.breaks().add("a Parquet column of type " + column.dataType().simpleString());
       } else if (!parquet.areReadByName(column)) {
         found.breaks().add("a column that is read from folders' names, or by its field's id");
@@ -260,28 +272,34 @@ final class Tracer {
     }
   }
 
+  /** It verifies nothing, so it may go further: through whatever gives its arguments' members. */
+  private final class SetsWalk extends Walk {
+    SetsWalk() {
+      super(false);
+    }
+
+    @Override
+    boolean mayBeMarked(DataType type) {
+      return type instanceof IntegralType || type instanceof BinaryType;
+    }
+
+    @Override
+    void expression(LogicalPlan plan, Expression cells, Listings listings) {
+      if (cells instanceof ScalarSubquery subquery) {
+        column(subquery.plan(), 0, listings);
+      } else if (MergedSets.isOurs(cells) || cells instanceof ConditionalExpression) {
+        Catalyst.<Expression>list(cells, "children").forEach(it -> expression(plan, it, listings));
+      } else {
+        super.expression(plan, cells, listings);
+      }
+    }
+  }
+
   /** Its cells may be those of any earlier batch, or of an earlier run. */
   private static boolean keepsState(LogicalPlan plan) {
     return plan instanceof Join join
         ? join.left().isStreaming() && join.right().isStreaming()
         : plan instanceof Aggregate && plan.isStreaming();
-  }
-
-  /** A decode's text is its values. */
-  private static boolean mayHandOnCodes(Expression cells) {
-    return cells instanceof Lookup ? hasIntegers(cells.dataType()) : mayHoldCodes(cells.dataType());
-  }
-
-  private static boolean mayHoldCodes(DataType type) {
-    return type instanceof ArrayType array
-        ? mayHoldCodes(array.elementType())
-        : type instanceof IntegralType || type instanceof StringType;
-  }
-
-  private static boolean hasIntegers(DataType type) {
-    return type instanceof ArrayType array
-        ? hasIntegers(array.elementType())
-        : type instanceof IntegralType;
   }
 
   private static String describe(Expression cells) {

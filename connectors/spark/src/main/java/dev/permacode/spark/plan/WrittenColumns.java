@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -65,12 +64,7 @@ public final class WrittenColumns extends Rule<LogicalPlan> {
     LogicalPlan query = Catalyst.get(command, "query");
     List<Attribute> columns = Catalyst.output(query);
     LogicalPlan right = withMetadata(query, position -> correction.inTable(columns.get(position)));
-    Object[] parts =
-        IntStream.range(0, command.productArity())
-            .mapToObj(command::productElement)
-            .map(part -> part == query ? right : part)
-            .toArray();
-    return right == query ? command : command.makeCopy(parts);
+    return right == query ? command : command.makeCopy(Catalyst.partsWith(command, query, right));
   }
 
   private static LogicalPlan withMetadata(LogicalPlan query, IntFunction<Metadata> atPosition) {

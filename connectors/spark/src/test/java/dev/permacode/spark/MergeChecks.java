@@ -1,0 +1,70 @@
+package dev.permacode.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** SQL refuses to merge the sets that the command refuses to. */
+class MergeChecks extends Checks {
+  @Test
+  void setsOfTwoDictionariesAreCountedOnlyApart(@TempDir Path folder) throws Exception {
+    Path rows = Files.writeString(folder.resolve("rows.csv"), "id\nann\n");
+    for (String kind : List.of("users", "devices")) {
+      String name = client.create(kind + plain.name()).name();
+      Path coded = folder.resolve(kind);
+      command(0, "load", name, rows, "--column=id", "--out", coded);
+      command(
+          0, "bitmap", coded, "--column=id_code", "--table", "--out", folder + "/t/kind=" + kind);
+      SparkDictionary.open(spark, name)
+          .latest()
+          .encode(spark.sql("SELECT 'ann' AS id"), "id")
+          .createOrReplaceTempView(kind);
+    }
+    spark.read().parquet(folder + "/t").createOrReplaceTempView("t");
+    String users = "SELECT permacode_bitmap_agg(id_code) AS b FROM users";
+
+    assertAll(
+        refused(
+            "different dictionaries",
+            "SELECT permacode_union_agg(bitmap) FROM t",
+            "SELECT permacode_intersect_agg(CASE WHEN kind > 'a' THEN bitmap END) FROM t",
+            "SELECT permacode_union_agg(bitmap) OVER () FROM t",
+            "SELECT permacode_and(b, bitmap) FROM t, (" + users + ") WHERE kind = 'devices'",
+            "SELECT permacode_or((" + users + "), bitmap) FROM t WHERE kind = 'devices'",
+            "SELECT permacode_bitmap_agg(id_code) FROM (TABLE users UNION ALL TABLE devices)"),
+        refused(
+            "would miscount",
+            "SELECT bitmap_count(bitmap) FROM t WHERE kind = 'users'",
+            "SELECT bitmap_or_agg(b) FROM (" + users + ")"));
+    for (String sound :
+        List.of(
+            "SELECT permacode_count(permacode_union_agg(bitmap)) FROM t WHERE kind = 'devices'",
+            "SELECT permacode_count(permacode_and(("
+                + users
+                + "), bitmap)) FROM t WHERE kind = 'users'",
+            "SELECT permacode_count(permacode_bitmap_agg(users.id_code * 10 + devices.id_code)) FROM users, devices",
+            "SELECT max(permacode_count(bitmap)) FROM t",
+            "SELECT bitmap_count(bitmap_construct_agg(id_code)) FROM users")) {
+      assertThat(spark.sql(sound).head().getLong(0)).as(sound).isOne();
+    }
+  }
+
+  private Executable refused(String reason, String... queries) {
+    return () ->
+        assertAll(
+            Stream.of(queries)
+                .map(
+                    query ->
+                        () ->
+                            assertThatThrownBy(() -> spark.sql(query).collect(), query)
+                                .hasMessageContaining(reason)));
+  }
+}

@@ -6,4 +6,4 @@
 - **Fix:** Such a mark can always refuse codes, but passes them only if the values beside them agree, or its seal fits. See [the options](../marks.md#marks-that-python-carries).
 - **Test:** `package_test.py`: `test_joined_tables_do_not_pass_under_the_first_ones_mark`, `test_codes_pass_beside_their_values_however_those_are_spelled`.
 - **Cost:** With no values beside them, pyarrow's codes need `mark=` or `assume_same=True` if they were filtered, or have no seal. A load hashes its codes, and a decode may make an encode too.
-- **What stays:** A joined table that pyarrow writes back as one file has the first mark, and the command takes that file's word.
+- **What stays:** A joined table that pyarrow writes back as one file has the first mark, and the command takes that file's word. That, and codes that equal the sealed ones, [have sound twins](codes-that-nothing-tells-apart.md).

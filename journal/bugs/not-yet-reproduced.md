@@ -21,7 +21,6 @@ From independent testers and from those who wrote the fixes (all models). Each w
 - If restored voters catch up from one that was not restored, the halt enters the newest log, and putting the folders back doesn't lift it (seen once).
 - After a restore of `catalog/` alone, with replicas moved since the backup, reads of surviving versions failed for about 30 s (seen once, on overloaded cores).
 - In a staging copy with one stale folder, the advice to `give-up` named the original's address (seen once).
-- With no kind, random ids in base 36 of one case, of 7 and 8 digits, were refused when one of 200,000 was all digits with a leading zero (seen once). `--as bytes` settles it.
 - The claim of a refused job over a growing folder is not cleared by loading a copy with an id, and forgetting it blocks that job (seen once).
 - With one replica, `resume` can take about 20 s after a restore, and meanwhile advises restarts that are not needed.
 - Two killed nightly globs in a row may leave a claim that the next good night doesn't clear.

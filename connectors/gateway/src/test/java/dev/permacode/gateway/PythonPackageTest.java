@@ -1,6 +1,9 @@
 package dev.permacode.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
 import java.io.File;
@@ -25,6 +28,17 @@ final class PythonPackageTest {
           .with("OTHER_FLIGHT", other.flightUrl())
           .run(TestGateway.script("package_test.py"))
           .succeeded();
+    }
+  }
+
+  @Test
+  void anotherDictionarysCodesAreRefusedEvenIfTheyEqualOurs(
+      TestCluster cluster, @TempDir Path folder) throws Exception {
+    try (TestGateway gateway = TestGateway.start(cluster.cli(folder))) {
+      String decoded = gateway.python().run(TestGateway.script("equal_codes.py")).succeeded().out();
+
+      KnownIssue.expectFailure(
+          "codes-that-nothing-tells-apart", () -> assertThat(decoded).isEmpty());
     }
   }
 }

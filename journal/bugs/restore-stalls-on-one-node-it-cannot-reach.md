@@ -4,8 +4,10 @@
 
 **How it showed:** One node of four is cut off from the operator's machine, though not from the other nodes. `load` and `backup` from there go on. `restore` makes no progress, however often it is run, and blames every node, while `status` shows all four up.
 
-**Cause,** from reading the code: Only a shard's first holder that the leader finds fit reads the backup, and the others copy from it (Repair). The command's own failure to reach it is swallowed as "anotherHolderTakesOver" (LocalCarrier), and nobody does.
+**Cause:** Only a shard's first holder that the leader finds fit reads the backup, and the others copy from it (Repair). The command's own failure to reach it is swallowed as "anotherHolderTakesOver" (LocalCarrier), and nobody does.
 
-**Fix:** None yet.
+**Fix:** A holder that has got nothing the usual way for 5 s reads from the backup whatever no other holder has.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/restore-stalls-on-one-node-it-cannot-reach.sh), and expects the fault.
+**Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/restore-stalls-on-one-node-it-cannot-reach.sh).
+
+**Cost:** Behind a slow first holder, part of the backup may be read by each replica.

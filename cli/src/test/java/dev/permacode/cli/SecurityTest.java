@@ -152,6 +152,7 @@ class SecurityTest {
       // A copy from before the withdrawal, which doesn't know of it.
       Files.copy(credential(cluster, "load"), folder.resolve("leaked.pem"));
       Path authority = cluster.folder().resolve("credentials");
+      byte[] withNoList = Files.readAllBytes(credential(cluster, "node"));
       nobody.run("credential", "withdraw", "load", "--dir", authority).succeeded();
       cluster.stop().succeeded();
       cluster.start().succeeded();
@@ -161,6 +162,14 @@ class SecurityTest {
           .failed(1, node.toString(), "'load' has been withdrawn");
       nobody.run("credential", "issue", "load-2", "--role", "load", "--dir", authority).succeeded();
       as(cluster, "load-2").run("load", "d", values("ids.txt", "id-", 10)).succeeded();
+
+      cluster.stop().succeeded();
+      Files.write(credential(cluster, "node"), withNoList);
+      cluster.start().succeeded();
+      nobody.run("versions", "d", "--credential", "leaked.pem").failed(1, "has been withdrawn");
+
+      Files.delete(authority.resolve("withdrawn/load.crt"));
+      nobody.run("credential", "withdraw", "read", "--dir", authority).failed(1, "is damaged");
     }
   }
 

@@ -178,7 +178,7 @@ final class CredentialCommand {
       printer.print(
           new Withdrawal(name, list),
           """
-          '%s' is marked as withdrawn, but still works until you do this on every node and gateway:
+          '%s' is marked as withdrawn, but still works until you do this on every node, worker and gateway:
             1. Copy its credential from %s again, or append %s to it.
             2. Restart it."""
               .formatted(name, folder, list));

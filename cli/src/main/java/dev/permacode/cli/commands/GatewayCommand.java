@@ -5,6 +5,7 @@ import dev.permacode.cli.support.Size;
 import dev.permacode.core.env.Address;
 import dev.permacode.gateway.Gateway;
 import dev.permacode.gateway.Settings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ final class GatewayCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     Settings settings =
         new Settings(
             cluster.addresses(),

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -115,7 +116,7 @@ final class NodeCommand implements Callable<Integer> {
         options.withMemory(
             options.isVoter() ? heap - Math.min(heap / 2, CATALOG_HEAP_BYTES) : heap,
             cacheMebibytes == null ? cacheBytes(heap) : cacheMebibytes << 20);
-    PortSecurity security = ports.security();
+    PortSecurity security = ports.security(() -> Optional.of(Locations.localPath(data)));
     Path folder = Locations.localPath(data);
     try (NodeProcess process =
             NodeProcess.start(

@@ -1,10 +1,15 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.cli.support.KeptWithdrawals;
 import dev.permacode.cli.support.OwnUserAndRoot;
+import dev.permacode.cli.support.StateFolder;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.pipeline.support.UsageException;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,13 +27,21 @@ public final class PortSecurityOptions {
       description = "Listen anywhere in plain text, open to whoever can reach it.")
   boolean insecure;
 
-  public PortSecurity security() {
+  /** For a server with no folder of its own. */
+  public PortSecurity security() throws IOException {
+    return security(() -> StateFolder.find(System.getenv()));
+  }
+
+  PortSecurity security(Supplier<Optional<Path>> memory) throws IOException {
     if (credential == null) {
       return insecure
           ? PortSecurity.INSECURE
           : PortSecurity.loopbackFor(OwnUserAndRoot.onThisMachine());
     }
     UsageException.check(!insecure, "Give --credential or --insecure, and not both.");
-    return PortSecurity.tls(Credential.read(credential));
+    Credential given = Credential.read(credential);
+    Optional<Path> folder = memory.get();
+    return PortSecurity.tls(
+        folder.isPresent() ? KeptWithdrawals.merge(given, folder.get()) : given);
   }
 }

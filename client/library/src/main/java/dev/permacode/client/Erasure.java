@@ -32,8 +32,8 @@ public final class Erasure {
 
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(2);
 
-  /** Beside loads, files are rewritten at a trickle. */
-  private static final Duration PATIENCE_PER_BYTE = Duration.ofNanos(200);
+  /** Beside loads, files are rewritten at a trickle, in three passes of 60 ns a byte. */
+  private static final Duration PATIENCE_PER_BYTE = Duration.ofNanos(400);
 
   private final ShardMap shardMap;
   private final Head version;
@@ -125,9 +125,11 @@ public final class Erasure {
   private boolean await(Member node, boolean gone) {
     Scheduler scheduler = shardMap.context.scheduler();
     Deadline silence = new Deadline(scheduler, node.draining() ? PAUSE : SILENCE);
+    int unanswered = 0;
     Deadline stuck = shardMap.context.newDeadline();
     Set<Long> bytesSeen = new HashSet<>();
-    for (; !silence.passed(); scheduler.sleep(PAUSE)) {
+    // This process may stand still, so time alone proves no silence.
+    for (; unanswered < 2 || !silence.passed(); scheduler.sleep(PAUSE)) {
       Reply answer = ask(node);
       String problem;
       if (answer instanceof Reply.Verified left) {
@@ -141,6 +143,7 @@ public final class Erasure {
       } else if (answer instanceof Reply.Failure failure) {
         problem = failure.message();
       } else {
+        unanswered++;
         continue;
       }
 
@@ -148,6 +151,7 @@ public final class Erasure {
         throw PermacodeException.unavailable("Node " + node.address() + ": " + problem);
       }
       silence = new Deadline(scheduler, SILENCE);
+      unanswered = 0;
     }
     return false;
   }

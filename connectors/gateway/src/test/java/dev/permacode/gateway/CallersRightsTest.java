@@ -4,13 +4,13 @@ import static dev.permacode.gateway.RawFlight.batch;
 import static dev.permacode.gateway.RawFlight.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.permacode.authority.CredentialFolder;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.Rights;
 import dev.permacode.testkit.TestCluster;
 import io.grpc.Status;
 import java.nio.file.Files;
@@ -18,10 +18,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A call does only what its caller's credential could do by itself, at that moment. */
 final class CallersRightsTest {
@@ -39,6 +41,7 @@ final class CallersRightsTest {
     credentials = new CredentialFolder(folder);
     cli = cluster.cli(folder).with("PERMACODE_CREDENTIAL", credentials.file("admin"));
     gateway = TestGateway.start(cli, "--credential", credentials.file("node"));
+    cli.run("create", Rights.DICTIONARY, "--replicas", 1).succeeded();
   }
 
   @AfterAll
@@ -71,34 +74,29 @@ final class CallersRightsTest {
     assertThat(cli.run("versions", "expiring", "--json").json()).hasSize(1);
   }
 
-  @Test
-  void aCredentialsLimitsHoldOnBothPorts() throws Exception {
-    cli.run("create", "ours", "--replicas", 1).succeeded();
-    credentials.issue(
-        "team", Role.LOAD, new Limits(List.of("ours"), true), List.of(), Duration.ofDays(1));
-    credentials.issue(
-        "blind", Role.READ, new Limits(List.of(), true), List.of(), Duration.ofDays(1));
-
-    assertThat(json("team", "encode", "\"values\": [\"7\"]"))
-        .contains("only for these")
-        .endsWith("403");
-    assertThat(json("blind", "decode", "\"codes\": [1]")).contains("--no-decode").endsWith("403");
-    try (RawFlight flight = flightAs("team")) {
-      BiFunction<String, String, Status.Code> call =
-          (op, dictionary) ->
-              assertDoesNotThrow(
-                      () ->
-                          flight.call(
-                              List.of(
-                                  command(
-                                      "{\"op\": \"%s\", \"dictionary\": \"%s\"}"
-                                          .formatted(op, dictionary)),
-                                  batch("ann"),
-                                  RawFlight.commit())))
-                  .getCode();
-      assertThat(call.apply("load", "ours")).isEqualTo(Status.Code.OK);
-      assertThat(call.apply("load", "bytes")).isEqualTo(Status.Code.PERMISSION_DENIED);
-      assertThat(call.apply("decode", "ours")).isEqualTo(Status.Code.PERMISSION_DENIED);
+  @ParameterizedTest
+  @MethodSource("dev.permacode.testkit.Rights#holders")
+  void eachRoleAndLimitHoldsOnEveryPort(Rights.Holder holder) throws Exception {
+    String name = UUID.randomUUID().toString();
+    credentials.issue(name, holder.role(), holder.limits(), List.of(), Duration.ofDays(1));
+    String dictionary = "\"dictionary\": \"" + Rights.DICTIONARY + "\"";
+    try (RawFlight flight = flightAs(name)) {
+      for (String op : List.of("load", "get_or_assign", "encode", "decode")) {
+        boolean may = holder.allowedAt(Rights.Port.GATEWAY).contains(op);
+        String body =
+            "{%s, \"%s\": [null]}".formatted(dictionary, op.equals("decode") ? "codes" : "values");
+        assertThat(gateway.curl(op, body.getBytes(UTF_8), curlAs(name)).out())
+            .as(op)
+            .endsWith(may ? "200" : "403");
+        byte[] call = command("{\"op\": \"%s\", %s}".formatted(op, dictionary));
+        Status.Code code = flight.call(List.of(call, batch("ann"), RawFlight.commit())).getCode();
+        assertThat(code != Status.Code.PERMISSION_DENIED).as("%s: %s", op, code).isEqualTo(may);
+      }
+    }
+    for (String path : holder.allowedAt(Rights.Port.MONITOR)) {
+      cli.launchedBy("curl", "--silent", "--fail")
+          .run(curlAs(name), "https://localhost:" + nodesHttpPort + path)
+          .succeeded();
     }
   }
 

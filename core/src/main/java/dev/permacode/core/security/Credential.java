@@ -103,6 +103,16 @@ public final class Credential {
     return identity;
   }
 
+  /** Each of its lists of withdrawn credentials, in PEM. */
+  public List<String> withdrawalLists() {
+    return Pem.WITHDRAWALS.read(pem).stream().map(Pem.WITHDRAWALS::write).toList();
+  }
+
+  /** The same, with one more such list. */
+  public Credential withWithdrawals(String list, String source) {
+    return parse((pem + "\n" + list).getBytes(ISO_8859_1), source);
+  }
+
   /** How many credentials it knows to have been withdrawn. */
   public int withdrawnCount() {
     return withdrawals.count();

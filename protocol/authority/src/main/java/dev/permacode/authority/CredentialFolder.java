@@ -183,6 +183,10 @@ public final class CredentialFolder {
 
   private Authority authority() throws IOException {
     requirePresent(keyFile);
+    if (Files.exists(withdrawalsFile) && records(withdrawn).isEmpty()) {
+      // The next list would let all of them back in.
+      throw damaged(withdrawn);
+    }
     try {
       List<byte[]> keys = Pem.KEY.read(text(keyFile));
       if (keys.size() != 1) {

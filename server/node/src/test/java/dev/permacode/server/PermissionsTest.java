@@ -28,6 +28,7 @@ import dev.permacode.core.wire.Codec;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.testkit.Ports;
+import dev.permacode.testkit.Rights;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
@@ -43,19 +44,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sends a real node every kind of request with each client's role. What isn't listed is denied. */
 @Timeout(120)
 class PermissionsTest {
-  private static final String READS =
-      "Describe ListDictionaries Revision Latest ListVersions Locate Status Probe Encode Decode ReadLabels";
-  private static final String LOADS =
-      READS + " Begin Report Queue Survey Withdraw Offer Resolve Bundle";
-  private static final String ADMINISTERS =
-      LOADS
-          + " Create Alter Rename Drop PlanImport Erase CheckErased Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile"
-          + " ReadRecords NoteBackup BeginRestore ContinueRestore Salvage Feed";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
       Map.of(
@@ -73,9 +67,8 @@ class PermissionsTest {
           Optional.empty());
 
   @ParameterizedTest
-  @CsvSource({"READ," + READS, "LOAD," + LOADS, "ADMIN," + ADMINISTERS})
-  void aClientMaySendOnlyItsRolesRequests(Role role, String allowed, @TempDir Path folder)
-      throws Exception {
+  @EnumSource(names = {"READ", "LOAD", "ADMIN"})
+  void aClientMaySendOnlyItsRolesRequests(Role role, @TempDir Path folder) throws Exception {
     Authority authority = Authority.create();
     Address at = new Address("127.0.0.1", Ports.reserve());
     // Its seed never starts, so a request that is let through changes nothing.
@@ -95,7 +88,9 @@ class PermissionsTest {
           assertThat(isDenied(client, at, new Forward<>(inner))).isEqualTo(denied);
         }
       }
-      assertThat(letThrough).containsExactlyInAnyOrder(allowed.split(" ", -1));
+      assertThat(letThrough)
+          .containsExactlyInAnyOrderElementsOf(
+              new Rights.Holder(role, Limits.NONE).allowedAt(Rights.Port.NODE));
 
       Strings labelled = Strings.of(List.of("a"));
       labelled.setLabel(0, new Label(1, 0, 1));
@@ -118,6 +113,21 @@ class PermissionsTest {
             .hasMessageContaining("role 'node'");
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.permacode.testkit.Rights#holders")
+  void itsLimitsHoldForEveryRequest(Rights.Holder holder) throws Exception {
+    LimitCheck limits = new LimitCheck(holder.limits(), _ -> Rights.DICTIONARY);
+    List<String> letThrough = new ArrayList<>();
+    for (Class<?> type : kinds(Request.class).filter(not(Forward.class::equals)).toList()) {
+      Request<?> request = (Request<?>) sample(type);
+      if (Rights.isLetThrough(() -> holder.role().require(Permissions.neededFor(request)))
+          && Rights.isLetThrough(() -> limits.check(request))) {
+        letThrough.add(type.getSimpleName());
+      }
+    }
+    assertThat(letThrough).containsExactlyInAnyOrderElementsOf(holder.allowedAt(Rights.Port.NODE));
   }
 
   private static boolean isDenied(NettyTransport client, Address at, Request<?> request)
@@ -153,6 +163,8 @@ class PermissionsTest {
     } else if (type == CatalogRequest.Reports.class) {
       return new CatalogRequest.Reports(
           List.of((CatalogRequest.Report) sample(CatalogRequest.Report.class)), false);
+    } else if (type == NodeRequest.Bundle.class) {
+      return new NodeRequest.Bundle(List.of((NodeRequest.Stop) sample(NodeRequest.Stop.class)));
     } else if (type == NodeRequest.Decode.class) {
       return new NodeRequest.Decode(
           1, (Head) sample(Head.class), new int[1], new int[] {1}, PackedCodes.pack(new long[1]));

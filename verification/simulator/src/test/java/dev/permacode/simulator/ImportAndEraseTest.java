@@ -281,4 +281,19 @@ class ImportAndEraseTest {
 
     assertThat(reader.call(_ -> old.decode(codes)).nullCount()).isEqualTo(codes.count());
   }
+
+  @Test
+  void anErasureThatStandsStillTakesNoNodeForSilent() {
+    CompletableFuture<Boolean> go = new CompletableFuture<>();
+    SimProcess command = (SimProcess) admin.call(it -> it.context().scheduler());
+    var _ = pausedLoad(go, strings(PERSON));
+    admin.call(_ -> users.load(strings(PERSON)));
+    CompletableFuture<List<Address>> erasing = startErasing();
+    scene.world.runFor(Duration.ofSeconds(2));
+    command.pause();
+    scene.world.runFor(Duration.ofSeconds(6));
+    command.resume();
+    go.complete(true);
+    assertThat(scene.finish(erasing).join()).isEmpty();
+  }
 }

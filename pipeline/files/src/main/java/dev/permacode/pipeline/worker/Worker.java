@@ -12,7 +12,6 @@ import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.PortSecurity;
-import dev.permacode.core.security.Role;
 import dev.permacode.net.NettyServer;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.net.Service;
@@ -137,8 +136,7 @@ public final class Worker implements AutoCloseable {
 
   private WorkerReply answerOrFail(Caller caller, byte[] message) {
     try {
-      // Even a job that only decodes can replace files.
-      caller.role().require(Role.LOAD);
+
       Call call = Messages.decode(Call.class, message);
       call.request().checkAgainst(caller.role(), caller.limits());
       return answer(call, caller);

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface WorkerRequest<R extends WorkerReply> {
   /** A worker asks the cluster as a node, so only this holds a caller to its limits. */
   default void checkAgainst(Role role, Limits limits) {
+    // Even a job that only decodes can replace files.
+    role.require(Role.LOAD);
     List<Batch.Subject> targets =
         switch (this) {
           case Deliver it -> it.batch().targets();

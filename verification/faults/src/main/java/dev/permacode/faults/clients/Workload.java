@@ -21,6 +21,7 @@ public final class Workload {
   public final Audit audit;
 
   private final Recorder recorder;
+  private final List<Eraser> erasers = new ArrayList<>();
   private final List<Migrator> migrators = new ArrayList<>();
   private final List<Housekeeper> housekeepers = new ArrayList<>();
   private final Library probe;
@@ -197,6 +198,17 @@ public final class Workload {
     Migrator migrator = new Migrator(library, recorder, own);
     migrators.add(migrator);
     repeat(own, 600, migrator::step);
+  }
+
+  public void addErasures(Library library, List<Path> nodes, Path files) {
+    SplittableRandom own = random.split();
+    Eraser eraser = new Eraser(library, recorder, nodes, files, own);
+    erasers.add(eraser);
+    repeat(own, 300, eraser::step);
+  }
+
+  public void awaitErasures() {
+    erasers.forEach(Eraser::awaitCleanDisks);
   }
 
   /** Adds callers that share one client, and so its loads. */

@@ -21,6 +21,8 @@ public enum Feature {
   SPELLINGS,
   /** Tables are imported into new dictionaries, and some of their values erased. */
   IMPORTS,
+  /** Names are backed up and erased, and then looked for in every file. */
+  ERASURES,
   /** Many small callers get or assign codes, so that their loads are joined. */
   JOINED_LOADS,
   /** Twenty more dictionaries are loaded and read. */

@@ -52,6 +52,7 @@ public record Plan(
                 new Plan("workers", 3, NEVER, Nemesis.of(100), Feature.WORKERS),
                 new Plan("backups", 4, NEVER, Restores.of(Loss.DROPPED), GATEWAY),
                 new Plan("moving-in", 4, HASTY, Nemesis.of(100), Feature.IMPORTS),
+                new Plan("erasing", 4, HASTY, Nemesis.of(100), Feature.ERASURES),
                 new Plan("s3", 3, NEVER, Nemesis.of(100), Feature.S3, Feature.WORKERS, OUTPUTS),
                 new Plan(
                     "joined-loads",

@@ -148,6 +148,11 @@ public final class Trial {
     if (cluster.has(Feature.IMPORTS)) {
       clients(ClientOptions.defaults()).forEach(workload::addImports);
     }
+    if (cluster.has(Feature.ERASURES)) {
+      List<Path> folders = cluster.nodes.stream().map(node -> node.folder).toList();
+      clients(ClientOptions.defaults())
+          .forEach(it -> workload.addErasures(it, folders, cluster.files()));
+    }
   }
 
   /** So that a trial can't pass without reaching what it is for. */
@@ -169,6 +174,7 @@ public final class Trial {
       workload.awaitOutputRead();
     }
     workload.awaitImports();
+    workload.awaitErasures();
     workload.awaitLifetimes();
     for (Daemon worker : cluster.workers) {
       recorder.expectSoon(

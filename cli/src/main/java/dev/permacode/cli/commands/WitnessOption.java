@@ -1,6 +1,7 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.local.LoopbackWitness;
+import dev.permacode.cli.local.MountTable;
 import dev.permacode.cli.support.Folders;
 import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.support.UsageException;
@@ -56,8 +57,15 @@ final class WitnessOption {
               + " again. See docs/history.md.");
       return LoopbackWitness.of(firstSeed, data);
     }
-    return given.get().equals(NONE)
-        ? Witness.NONE
-        : Witness.named(new LocationStore(Locations.of(given.get())));
+    if (given.get().equals(NONE)) {
+      return Witness.NONE;
+    }
+    Location folder = Locations.of(given.get());
+    return Witness.named(
+        new LocationStore(
+            folder,
+            () ->
+                folder instanceof LocalFile
+                    && MountTable.SYSTEM.lacksMountOf(Path.of(given.get()))));
   }
 }

@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
  * @param number as in a {@link StoredAlteredRule}
  * @param mostlyKnownLoads as in the last commit's {@link Command.Commit.Values}
  * @param restored the rule that its backup had, from a restore until its loads are let in
+ * @param earlier digests of the options that went with the numbers just before, oldest first
  */
 public record RuleRecord(
     @Tag(1) List<Term> terms,
@@ -22,7 +23,8 @@ public record RuleRecord(
     @Tag(4) long surveyed,
     @Tag(5) long number,
     @Tag(6) long mostlyKnownLoads,
-    @Tag(600) Optional<StoredAlteredRule> restored) {
+    @Tag(600) Optional<StoredAlteredRule> restored,
+    @Tag(value = 601, since = 5) long[] earlier) {
 
   public RuleRecord withSpellings(UnaryOperator<Spellings> change) {
     Spellings changed =
@@ -34,7 +36,8 @@ public record RuleRecord(
         surveyed,
         number,
         mostlyKnownLoads,
-        restored);
+        restored,
+        earlier);
   }
 
   /** A rule, and the version after which it came into force. */

@@ -65,6 +65,21 @@ public record WitnessEntry(
           isFreshRestore);
     }
 
+    public Reached withRenames(int count) {
+      return new Reached(
+          dictionary,
+          name,
+          head,
+          rule,
+          resumptions,
+          eras,
+          origin,
+          count,
+          isDropped,
+          isHeld,
+          isFreshRestore);
+    }
+
     /** Whether another system may still be giving codes under its name. */
     public boolean isMovingIn() {
       return isHeld && !isFreshRestore;

@@ -34,6 +34,7 @@ final class PackFiles {
   private final List<PackFile> inUse = new ArrayList<>();
   private final Set<String> unreadable = new ConcurrentSkipListSet<>();
   private final List<Retired> retired = new ArrayList<>();
+  private boolean isClosed;
 
   PackFiles(Scheduler scheduler, Cache cache, DictionarySpec spec, Readers readers) {
     this.scheduler = scheduler;
@@ -63,6 +64,10 @@ final class PackFiles {
 
   void add(PackFile file) {
     inUse.add(file);
+    if (isClosed) {
+      // It was being written when its dictionary was dropped.
+      file.close();
+    }
   }
 
   List<PackFile> inUse() {
@@ -115,6 +120,7 @@ final class PackFiles {
   }
 
   void close() {
+    isClosed = true;
     inUse.forEach(PackFile::close);
     retired.forEach(file -> file.file().close());
   }

@@ -16,6 +16,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Staging, rebase, merging and restarts, against the reference. */
 class HistoryTest {
+  @Test
+  void aFileThatIsFinishedAfterItsDictionaryWasDroppedIsClosed() {
+    Reference reference = new Reference(1, 64, 1);
+    TestReplica replica = new TestReplica(reference, 1);
+    replica.holdings.close();
+
+    replica.stage(reference.begin(numbered(0, 10)));
+
+    assertThat(replica.disk.list()).isNotEmpty();
+    assertThat(replica.disk.openFiles).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1, 1, 64, 1",

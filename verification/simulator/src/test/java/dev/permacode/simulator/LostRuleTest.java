@@ -172,6 +172,25 @@ class LostRuleTest {
   }
 
   @Test
+  void soDoesOneThatTurnsUpAfterMoreAltersThanWereLost() {
+    alterMaxNew(2);
+    bystander.losePower();
+    for (int node = 0; node < 3; node++) {
+      hosts.get(node).stopWith(backup.get(node));
+    }
+    hosts.subList(0, 3).forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+    scene.new Client().call(Permacode::resumeWithNothingLost);
+    alterMaxNew(8);
+    alterMaxNew(9);
+
+    bystander.startIfDown();
+    scene.world.runFor(A_WHILE);
+
+    assertThat(refusal(Kind.INVALID, LostRuleTest::resume)).contains("lost rule: --max-new 2");
+  }
+
+  @Test
   void altersThatLeftTheRuleAsItWasAreNoLoss() {
     alterMaxNew(2);
     alterMaxNew(Rule.NO_LIMIT);

@@ -192,6 +192,24 @@ class WitnessMemoryTest extends OperatedCluster {
   }
 
   @Test
+  void andOneUnderANameThatAResumedHistoryWentOnUsing() {
+    List<Drive.Image> old = scene.copyDisks();
+    run(it -> it.rename(IDS, "users"));
+    List<Drive.Image> renamed = scene.copyDisks();
+    restore(old);
+    call(it -> it.resume(IDS, 1));
+    assertThat(load(IDS, "apple")).isEqualTo(2);
+
+    restore(renamed);
+    call(it -> it.resume("users", 2));
+    create(IDS);
+
+    failure(Kind.HALTED, it -> load(it, IDS, "banana"));
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "banana")).isEqualTo(3);
+  }
+
+  @Test
   void aLaterDictionaryOfItsNameForksNoWitnessedVersion() {
     List<Drive.Image> old = scene.copyDisks();
     create("next");

@@ -305,7 +305,12 @@ final class Commands {
     RuleState old = log.rules.now();
     if (old.revision() == set.revision()
         && set.checked().stream().allMatch(checked -> log.head().equals(checked.toHead()))) {
-      log.rules.alter(log.head().version(), set.rule().toRule(), set.next(), set.numbered());
+      log.rules.alter(
+          log.head().version(),
+          set.rule().toRule(),
+          set.next(),
+          set.numbered(),
+          catalog.mayUseFormat(5));
       if (old.rule().id() != set.rule().id()) {
         state.attempts.values().removeIf(open -> open.dictionary() == set.dictionary());
       }

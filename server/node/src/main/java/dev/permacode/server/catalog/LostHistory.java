@@ -80,7 +80,7 @@ public final class LostHistory {
                 show(own),
                 (lost.size() == 1
                         ? "Bring the lost one back with 'permacode alter %s', and resume again. To give it up"
-                        : "Its original and its restores differ, so set the right rule with 'permacode alter %s'. Then, to give up the rest")
+                        : "Its histories and restores differ, so set the right rule with 'permacode alter %s'. Then, to give up the rest")
                     .formatted(name)));
   }
 

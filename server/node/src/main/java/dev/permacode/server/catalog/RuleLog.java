@@ -1,5 +1,6 @@
 package dev.permacode.server.catalog;
 
+import dev.permacode.core.Digests;
 import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.values.Rule;
@@ -16,12 +17,15 @@ import java.util.TreeMap;
 
 /** The rules for values that a dictionary has had, and the spellings that it holds. */
 final class RuleLog {
+  private static final int MOST_EARLIER = 256;
+
   /** By the version after which each came into force. */
   private final NavigableMap<Long, Rule> rules = new TreeMap<>();
 
   private long revision;
   private long number;
   private String options = "";
+  private long[] earlier = {};
   private Spellings spellings = Spellings.NONE;
   private long surveyed;
   long mostlyKnownLoads;
@@ -48,6 +52,23 @@ final class RuleLog {
   /** Makes the present rule newer than any with this number. */
   void outnumber(long other) {
     number = Math.max(number, other + 1);
+    keepEarlier(number - other - 1);
+  }
+
+  private void keepEarlier(long most) {
+    earlier = Arrays.copyOfRange(earlier, (int) Math.max(0, earlier.length - most), earlier.length);
+  }
+
+  private static long digestOf(String options) {
+    return Digests.fold(0, options.chars().asLongStream().toArray());
+  }
+
+  /** Each history counts its own alters, so a lower number need not be an earlier rule. */
+  boolean hadAnotherAt(AlteredRule seen) {
+    long back = number - seen.number();
+    return back > 0
+        && back <= earlier.length
+        && earlier[earlier.length - (int) back] != digestOf(seen.options());
   }
 
   /** Gives every version this rule. */
@@ -62,7 +83,13 @@ final class RuleLog {
     options = RuleText.of(rule);
   }
 
-  void alter(long afterVersion, Rule rule, long newRevision, boolean numbered) {
+  void alter(
+      long afterVersion, Rule rule, long newRevision, boolean numbered, boolean keepsEarlier) {
+    if (numbered && keepsEarlier) {
+      earlier = Arrays.copyOf(earlier, earlier.length + 1);
+      earlier[earlier.length - 1] = digestOf(options);
+    }
+    keepEarlier(keepsEarlier ? MOST_EARLIER : 0);
     if (rule.id() != now().rule().id()) {
       put(afterVersion, rule);
     }
@@ -92,7 +119,8 @@ final class RuleLog {
         surveyed,
         number,
         mostlyKnownLoads,
-        restored);
+        restored,
+        earlier);
   }
 
   /** Later rules hold from that version on, since under an older one an id could get two codes. */
@@ -116,6 +144,7 @@ final class RuleLog {
     revision = saved.revision();
     number = saved.number();
     restored = saved.restored();
+    earlier = saved.earlier();
     mostlyKnownLoads = saved.mostlyKnownLoads();
     survey(0, saved.surveyed(), saved.spellings());
   }

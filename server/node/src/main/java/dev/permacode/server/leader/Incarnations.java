@@ -4,9 +4,7 @@ import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Dropped;
 import dev.permacode.records.WitnessEntry.Reached;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -56,16 +54,5 @@ record Incarnations(long highestCode, List<AlteredRule> rules) {
 
   long ruleNumber() {
     return rules.stream().mapToLong(AlteredRule::number).max().orElse(0);
-  }
-
-  /** Theirs that came after the one that the dictionary began with, unless it has just that now. */
-  List<AlteredRule> rulesLackedBy(AlteredRule first, AlteredRule present) {
-    Map<String, AlteredRule> later = new LinkedHashMap<>();
-    rules.stream()
-        .filter(it -> it.number() >= first.number() && !it.options().equals(first.options()))
-        .forEach(it -> later.putIfAbsent(it.options(), it));
-    return later.keySet().stream().allMatch(present.options()::equals)
-        ? List.of()
-        : List.copyOf(later.values());
   }
 }

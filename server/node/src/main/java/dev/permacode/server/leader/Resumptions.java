@@ -21,7 +21,9 @@ import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -57,7 +59,8 @@ final class Resumptions {
       Layout layout,
       CatalogRequest.Resume request,
       boolean witnessIsMissing,
-      Incarnations elsewhere) {
+      Incarnations elsewhere,
+      List<AlteredRule> witnessed) {
     if (witnessIsMissing) {
       LostHistory.requireRightToGiveUp("the missing witness", request);
     }
@@ -68,7 +71,7 @@ final class Resumptions {
     Optional<Closure> closure = catalog.closure(dictionary);
     Lineage before = catalog.lineage(dictionary);
     long after = request.after(before.head());
-    List<AlteredRule> lostRules = lostRules(dictionary, elsewhere);
+    List<AlteredRule> lostRules = lostRules(dictionary, elsewhere, witnessed);
     // The repeat of a word that has lifted a stop finds none.
     boolean isNewWord = request.onlyHeld() || !before.isResumedAfter(after) || !lostRules.isEmpty();
     boolean endsHold =
@@ -123,7 +126,9 @@ final class Resumptions {
               endsHold,
               office.scheduler.now().toEpochMilli(),
               request.credential(),
-              elsewhere.ruleNumber(),
+              witnessed.stream()
+                  .mapToLong(AlteredRule::number)
+                  .reduce(elsewhere.ruleNumber(), Math::max),
               endsHold && catalog.mayUseFormat(5)));
       pulses.hurry();
       awaitNodes(dictionary);
@@ -135,13 +140,36 @@ final class Resumptions {
     return Reply.Resumed.as(catalog.version(dictionary, all.getLast().version()));
   }
 
-  private List<AlteredRule> lostRules(long dictionary, Incarnations elsewhere) {
-    AlteredRule own = catalog.alteredRule(dictionary);
-    return catalog
-        .lostRule(dictionary)
-        .map(List::of)
-        .orElseGet(
-            () -> elsewhere.rulesLackedBy(catalog.restoredRule(dictionary).orElse(own), own));
+  /** All at once, since one alter can bring back only one. None if it has that one now. */
+  private List<AlteredRule> lostRules(
+      long dictionary, Incarnations elsewhere, List<AlteredRule> witnessed) {
+    AlteredRule present = catalog.alteredRule(dictionary);
+    AlteredRule first = catalog.restoredRule(dictionary).orElse(present);
+    Map<String, AlteredRule> lost = new LinkedHashMap<>();
+    catalog
+        .closure(dictionary)
+        .flatMap(Closure::lostRule)
+        .ifPresent(it -> lost.put(it.options(), it.toAlteredRule()));
+    witnessed.stream()
+        .filter(it -> catalog.lacksRule(dictionary, it))
+        .forEach(it -> lost.putIfAbsent(it.options(), it));
+    for (AlteredRule theirs : elsewhere.rules()) {
+      if ((theirs.number() >= first.number() && !theirs.options().equals(first.options()))
+          || catalog.lacksRule(dictionary, theirs)) {
+        lost.putIfAbsent(theirs.options(), theirs);
+      }
+    }
+    if (lost.keySet().stream().allMatch(present.options()::equals)) {
+      return List.of();
+    }
+    // Or the advice would be to leave it for another, and then to come back to it.
+    elsewhere.rules().stream()
+        .filter(it -> it.options().equals(present.options()))
+        .filter(
+            it ->
+                catalog.lostRule(dictionary).filter(own -> own.number() < it.number()).isPresent())
+        .forEach(it -> lost.putIfAbsent(it.options(), it));
+    return List.copyOf(lost.values());
   }
 
   private Version newest(DictionarySpec spec, Head head) {

@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Signal;
+import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
@@ -276,6 +277,14 @@ final class WitnessKeeper {
   /** By the last check. */
   Optional<Fork> fork(long dictionary) {
     return round.fork(dictionary);
+  }
+
+  /** By the last check: the last of each of its histories. */
+  List<AlteredRule> rulesOf(long dictionary) {
+    return round.judged().stream()
+        .filter(it -> it.dictionary() == dictionary)
+        .map(it -> it.rule().toAlteredRule())
+        .toList();
   }
 
   /** Returns only if the version can't be lost unnoticed. */

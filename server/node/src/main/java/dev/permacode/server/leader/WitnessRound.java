@@ -56,6 +56,7 @@ final class WitnessRound {
   private final Map<Long, Long> offered = new ConcurrentHashMap<>();
 
   private volatile Map<Long, Fork> forks = Map.of();
+  private volatile List<Reached> judged = List.of();
   private volatile boolean isWriting;
 
   WitnessRound(Office office, Sightings sightings, Witness witness) {
@@ -87,7 +88,7 @@ final class WitnessRound {
         late.forEach(files::delete);
         continue;
       }
-      List<Reached> seen = before.reachedWithKin();
+      List<Reached> seen = withClaims(before.reachedWithKin(), before);
       List<Reached> lost =
           judge(before, seen, new Rivals(catalog, before, files.readStrangers(before)));
 
@@ -145,6 +146,12 @@ final class WitnessRound {
                     fork(it.dictionary()).stream()
                         .allMatch(fork -> it.head().version() <= fork.version()))
             .toList());
+  }
+
+  /** Not a relative's: its entry stays for good, and would claim the name at any later rename. */
+  private List<Reached> withClaims(List<Reached> records, Contents contents) {
+    Set<Reached> own = new HashSet<>(contents.reached());
+    return records.stream().map(it -> own.contains(it) ? standing.withItsClaim(it) : it).toList();
   }
 
   private boolean isNews(Rivals rivals) {
@@ -220,6 +227,7 @@ final class WitnessRound {
     Map<Long, Fork> found = standing.forks(contents);
     rivals.forks().forEach((dictionary, fork) -> found.merge(dictionary, fork, Fork::orWorse));
     forks = found;
+    judged = seen;
     List<Reached> lost = lastOfEach(seen.stream().filter(standing::lacks));
     Set<Long> carried = contents.goneWhole();
     // The other dictionaries have been resumed since a whole one was first missed.
@@ -335,6 +343,10 @@ final class WitnessRound {
   Stream<Reached> lossOfEveryDictionary() {
     return losses.stream()
         .filter(it -> catalog.topology().layouts().isEmpty() && standing.lacks(it));
+  }
+
+  List<Reached> judged() {
+    return judged;
   }
 
   List<Reached> carried() {

@@ -10,13 +10,20 @@ import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** A witness's files in a folder, or under a bucket's prefix. */
 public final class LocationStore implements WitnessStore {
   private final Location folder;
+  private final BooleanSupplier isUnmounted;
 
   public LocationStore(Location folder) {
+    this(folder, () -> false);
+  }
+
+  public LocationStore(Location folder, BooleanSupplier isUnmounted) {
     this.folder = folder;
+    this.isUnmounted = isUnmounted;
   }
 
   @Override
@@ -31,7 +38,7 @@ public final class LocationStore implements WitnessStore {
   @Override
   public boolean exists() {
     try {
-      return folder.isFolder() || folder.mayBeAnEmptyFolder();
+      return (folder.isFolder() || folder.mayBeAnEmptyFolder()) && !isUnmounted.getAsBoolean();
     } catch (IOException e) {
       throw failure("list", e);
     }

@@ -10,7 +10,6 @@ import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.WitnessFiles.Contents;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,10 +40,7 @@ public final class Rivals {
     }
 
     private boolean isResumedApart() {
-      long[] known = Standing.resumptionsOf(own);
-      return !theirs.isDropped()
-          && Arrays.stream(theirs.resumptions())
-              .anyMatch(id -> Arrays.stream(known).noneMatch(it -> it == id));
+      return !theirs.isDropped() && Standing.isResumedApart(theirs, own);
     }
 
     Closure stop() {

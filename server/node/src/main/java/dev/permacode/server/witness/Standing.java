@@ -1,7 +1,6 @@
 package dev.permacode.server.witness;
 
 import dev.permacode.core.Digests;
-import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
@@ -88,7 +87,7 @@ public final class Standing {
     return seen.dictionary() == dictionary && catalog.recalls(dictionary, seen.head().toHead());
   }
 
-  static long[] resumptionsOf(Lineage lineage) {
+  private static long[] resumptionsOf(Lineage lineage) {
     return lineage.resumptions().stream()
         .mapToLong(each -> Digests.fold(each.version(), lineage.eraOf(each.version())))
         .toArray();
@@ -249,6 +248,27 @@ public final class Standing {
     }
   }
 
+  static boolean isResumedApart(Reached seen, Lineage own) {
+    long[] known = resumptionsOf(own);
+    return Arrays.stream(seen.resumptions())
+        .anyMatch(id -> Arrays.stream(known).noneMatch(it -> it == id));
+  }
+
+  /**
+   * A history that was resumed without the catalog's rename went on under the old name, so that
+   * rename has not freed it.
+   */
+  public Reached withItsClaim(Reached seen) {
+    synchronized (catalog) {
+      if (!catalog.has(seen.dictionary())
+          || !isResumedApart(seen, catalog.lineage(seen.dictionary()))) {
+        return seen;
+      }
+      List<String> former = catalog.topology().layout(seen.dictionary()).spec().formerNames();
+      return seen.withRenames(Math.max(seen.renames(), former.lastIndexOf(seen.name()) + 1));
+    }
+  }
+
   /** Whether its name is lost, and no dictionary of that name has gone on above its codes. */
   public boolean claimsName(Reached seen) {
     return isNameLost(seen)
@@ -286,8 +306,7 @@ public final class Standing {
     if (!catalog.has(seen.dictionary())) {
       return claimsName(seen);
     }
-    AlteredRule own = catalog.alteredRule(seen.dictionary());
-    return (seen.rule().number() >= own.number() && !seen.rule().options().equals(own.options()))
+    return catalog.lacksRule(seen.dictionary(), seen.rule().toAlteredRule())
         || !((isPartOf(seen, seen.dictionary()) && !lacksNewName(seen) && !lacksHold(seen))
             || isGivenUp(seen));
   }

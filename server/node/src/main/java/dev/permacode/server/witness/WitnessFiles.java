@@ -72,7 +72,8 @@ public final class WitnessFiles {
     /** The dictionaries that some entry's catalog has gone on without. */
     public Set<Long> goneWhole() {
       Set<Long> gone = new TreeSet<>();
-      for (WitnessEntry entry : entries.values()) {
+      for (WitnessEntry entry :
+          Stream.concat(entries.values().stream(), kin.values().stream()).toList()) {
         Set<Long> present =
             entry.dictionaries().stream().map(Reached::dictionary).collect(Collectors.toSet());
         entry.lost().stream()

@@ -10,6 +10,7 @@ import dev.permacode.simulator.workload.AmnesiaDrill;
 import dev.permacode.simulator.workload.DeadFileDrill;
 import dev.permacode.simulator.workload.FailedNodesDrill;
 import dev.permacode.simulator.workload.FlippedBitDrill;
+import dev.permacode.simulator.workload.HistoriesDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
 import dev.permacode.simulator.workload.OldPulseDrill;
@@ -109,10 +110,7 @@ final class Simulation {
       FailedNodesDrill.run(workloads);
       heal();
     }
-    // They take every file for the first dictionary's.
-    if (workloads.size() == 1) {
-      drill();
-    }
+    drill();
     nemesis.echoMinutesLater();
   }
 
@@ -120,7 +118,6 @@ final class Simulation {
     nemesis.letTimePass();
     Duration span = chance.millis(20, 4_000);
     workloads.forEach(each -> each.start(span));
-    // The drills, which follow only for a lone dictionary, know nothing of gaps or erasures.
     if (workloads.size() > 1) {
       chance.pick(workloads).startImports(span);
       chance.pick(workloads).startErasure(span);
@@ -169,9 +166,11 @@ final class Simulation {
     if (chance.oneIn(4)) {
       checks.recovery().awaitFreedSpace();
     }
-    // Its restores must go unnoticed.
-    if (!cluster.settings.hasWitness() && chance.oneIn(4)) {
+    if (chance.oneIn(4)) {
       AlterDrill.run(workload);
+    }
+    if (cluster.settings.hasWitness() && chance.oneIn(3)) {
+      HistoriesDrill.run(workload);
     }
     if (chance.oneIn(8) && cluster.ledger.latest() > 0) {
       AmnesiaDrill.run(workload, nemesis::echo);

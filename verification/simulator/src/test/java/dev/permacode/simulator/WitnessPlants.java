@@ -95,6 +95,15 @@ final class WitnessPlants {
                   "office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED));",
                   "")),
           new Plant(
+              "more alters make another history's rule an old one",
+              new Edit("server.catalog.RuleLog", "back > 0", "false")),
+          new Plant(
+              "a restore is resumed below the codes of its lost original",
+              new Edit(KEEPER, "besides(spec, round.carried(),", "besides(spec, List.of(),")),
+          new Plant(
+              "a name is resumed below the codes that another dictionary gave under it",
+              new Edit("server.witness.Standing", "it.spec().origin() != seen.origin()", "false")),
+          new Plant(
               "init founds a cluster beside a known one",
               "test WitnessTest initBesideAKnownClusterNeedsTheTokenOfThisStart",
               new Edit(

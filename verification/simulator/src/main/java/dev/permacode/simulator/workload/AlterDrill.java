@@ -5,6 +5,7 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
@@ -63,6 +64,7 @@ public final class AlterDrill {
   private boolean holdsAlters;
   private boolean dropsLoads;
   private boolean changedKind;
+  private boolean wasStopped;
   private int numbers;
   private int loads;
 
@@ -126,6 +128,9 @@ public final class AlterDrill {
       backup.forEach((address, disk) -> cluster.host(address.host()).orElseThrow().stopWith(disk));
       cluster.hosts().forEach(Host::startIfDown);
       coverage.reachIf(confirmed.isPresent() && changedKind, Case.ALTER_LOST_IN_A_RESTORE);
+      if (cluster.settings.hasWitness()) {
+        resume(confirmed.isPresent() && changedKind);
+      }
       confirmed = Optional.empty();
     }
     cluster.network.setWeather(new Network.Weather(chance.pickOf(0, 3), 3, 0));
@@ -141,6 +146,33 @@ public final class AlterDrill {
     cluster.world.runFor(Duration.ofSeconds(1));
     cluster.network.setWeather(Network.Weather.CALM);
     await(writers);
+    wasStopped = false;
+  }
+
+  private void resume(boolean mustHaveStopped) {
+    wasStopped = true;
+    cluster.world.allowLoggedErrors(true);
+    SimProcess admin = cluster.newClient("admin");
+    admin.execute(
+        () -> {
+          Permacode client = cluster.connect(admin, ClientOptions.defaults().withTimeout(LIMIT));
+          try {
+            client.dictionary(NAME).latest();
+            wasStopped = false;
+          } catch (PermacodeException halted) {
+            halted.rethrowUnless(Kind.HALTED);
+            client.list().stream()
+                .filter(it -> it.name().equals(NAME))
+                .forEach(it -> client.resumeUnderOldRule(NAME, it.size()));
+          }
+          admin.kill();
+        });
+    await(List.of(admin));
+    cluster.world.allowLoggedErrors(false);
+    if (mustHaveStopped && !wasStopped) {
+      throw new Violation(CHECK, "a confirmed alter was lost, and the witness stopped nothing");
+    }
+    coverage.reachIf(mustHaveStopped, Case.LOST_ALTER_HALTS_LOADS);
   }
 
   /**
@@ -262,7 +294,7 @@ public final class AlterDrill {
     }
   }
 
-  /** The work may fail for want of an answer, and for nothing else. */
+  /** The work may fail for want of an answer, a writer for a stop too, and for nothing else. */
   private SimProcess start(String role, Duration timeout, BiConsumer<SimProcess, Dictionary> work) {
     SimProcess process = cluster.newClient(role);
     process.execute(
@@ -272,8 +304,10 @@ public final class AlterDrill {
             work.accept(process, cluster.connect(process, options).dictionary(NAME));
           } catch (PermacodeException failure) {
             cluster.world.log(process.name(), failure::getMessage);
-            if (role.equals("checker")
-                || !Set.of(Kind.UNAVAILABLE, Kind.OUTCOME_UNKNOWN).contains(failure.kind())) {
+            boolean isExcused =
+                Set.of(Kind.UNAVAILABLE, Kind.OUTCOME_UNKNOWN).contains(failure.kind())
+                    || (failure.kind() == Kind.HALTED && wasStopped && role.equals("writer"));
+            if (role.equals("checker") || !isExcused) {
               throw new Violation(CHECK, process.name() + " was told: " + failure.getMessage());
             }
           }

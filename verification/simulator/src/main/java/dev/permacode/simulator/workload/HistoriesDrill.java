@@ -1,0 +1,273 @@
+package dev.permacode.simulator.workload;
+
+import dev.permacode.backup.Backup;
+import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.RestoreRun;
+import dev.permacode.backup.Watcher;
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Import;
+import dev.permacode.client.Origin;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
+import dev.permacode.simulator.cluster.Case;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Coverage;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.MemoryLocation;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.store.Location;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * An operator loads, alters, erases, imports, renames, drops, backs up and restores at random,
+ * while nodes lose power and every disk goes back to any earlier snapshot, of any history. Each
+ * resume names the least code that passes, so only the witness stands in the way of a second one.
+ */
+public final class HistoriesDrill {
+  private static final List<String> NAMES = List.of("a", "b");
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern HIGHEST = Pattern.compile("has seen codes of '.' up to (\\d+)");
+  private static final Pattern NULL = Pattern.compile("none-\\d+");
+
+  private final Cluster cluster;
+  private final Chance chance;
+  private final Coverage coverage;
+  private final Recollection told = new Recollection();
+  private final List<List<Drive.Image>> snapshots = new ArrayList<>();
+  private final List<Location> backups = new ArrayList<>();
+  private int serial;
+  private boolean hasGoneBack;
+
+  private HistoriesDrill(Cluster original) {
+    this.cluster = Cluster.unwatched(original.world.apart("histories"), original.settings);
+    this.chance = cluster.chance;
+    this.coverage = original.coverage;
+    cluster.world.allowLoggedErrors(true);
+  }
+
+  /** On a new cluster with the same settings, which must have a witness. */
+  public static void run(Workload workload) {
+    new HistoriesDrill(workload.cluster).play();
+  }
+
+  private void play() {
+    cluster.world.runFor(Duration.ofSeconds(5));
+    for (int step = 0; step < 50; step++) {
+      SimProcess operator = start(this::act);
+      if (!snapshots.isEmpty() && chance.oneIn(8)) {
+        cluster.world.runUntil(() -> !operator.isAlive(), chance.millis(1, 1_000));
+        operator.kill();
+        goBack();
+        continue;
+      }
+      boolean losesPower = chance.oneIn(12);
+      if (losesPower) {
+        cluster.world.runFor(chance.millis(1, 200));
+        chance.pick(cluster.hosts()).losePower();
+        cluster.hosts().forEach(Host::startIfDown);
+      }
+      Recollection.require(
+          cluster.world.runUntil(() -> !operator.isAlive(), TIMEOUT.multipliedBy(20)),
+          "a command never ended");
+      if (!losesPower && chance.oneIn(4)) {
+        cluster.world.log("operator", () -> "takes snapshot " + snapshots.size());
+        snapshots.add(
+            cluster.hosts().stream().map(it -> it.drive().imageAfterPowerLoss()).toList());
+      }
+    }
+  }
+
+  private void goBack() {
+    int chosen = chance.below(snapshots.size());
+    cluster.world.log("FAULT", () -> "every disk goes back to snapshot " + chosen);
+    Iterator<Drive.Image> disks = snapshots.get(chosen).iterator();
+    cluster.hosts().forEach(host -> host.stopWith(disks.next()));
+    cluster.hosts().forEach(Host::startIfDown);
+    told.noteRestoreOfDisks();
+    hasGoneBack = true;
+  }
+
+  private SimProcess start(Consumer<Permacode> command) {
+    SimProcess process = cluster.newClient("operator");
+    process.execute(
+        () -> {
+          try {
+            command.accept(cluster.connect(process, ClientOptions.defaults().withTimeout(TIMEOUT)));
+          } catch (PermacodeException refused) {
+            cluster.world.log("operator", () -> "is told: " + refused.getMessage());
+            Recollection.require(refused.kind() != Kind.INTERNAL, refused.getMessage());
+          }
+          process.kill();
+        });
+    return process;
+  }
+
+  private void act(Permacode client) {
+    List<DictionaryInfo> all = client.list();
+    all.forEach(told::checkState);
+    String name = chance.oneIn(2) ? NAMES.getFirst() : chance.pick(NAMES);
+    DictionaryInfo it =
+        all.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+    if (it == null) {
+      add(client, name);
+      return;
+    }
+    Step step =
+        chance.oneIn(3)
+            ? (it.state() == DictionaryInfo.State.OPEN ? Step.LOAD : Step.RESUME)
+            : chance.pick(List.of(Step.values()));
+    cluster.world.log("operator", () -> "does " + step + " on " + it);
+    switch (step) {
+      case LOAD -> load(client, it);
+      case RESUME -> resume(client, it);
+      case ALTER -> {
+        for (int left = chance.between(1, 3); left > 0; left--) {
+          addNulls(client, name, Stream.of("none-" + ++serial));
+        }
+      }
+      case ERASE -> erase(client, it);
+      case IMPORT -> importLaterCodes(client, it);
+      case BACK_UP -> backUp(client, name);
+      case RENAME -> {
+        told.noteRename(it);
+        client.rename(name, NAMES.get(1 - NAMES.indexOf(name)));
+      }
+      case DROP -> {
+        if (chance.oneIn(2) && it.state() != DictionaryInfo.State.RESTORING) {
+          backUp(client, name);
+        }
+        told.noteDrop(it);
+        client.drop(name);
+      }
+    }
+  }
+
+  private enum Step {
+    LOAD,
+    RESUME,
+    ALTER,
+    ERASE,
+    IMPORT,
+    BACK_UP,
+    RENAME,
+    DROP
+  }
+
+  private void add(Permacode client, String name) {
+    int replicas = cluster.settings.replicas();
+    if (backups.isEmpty() || chance.oneIn(4)) {
+      cluster.world.log("operator", () -> "creates " + name);
+      client.create(name, DictionaryOptions.defaults().withShards(2).withReplicas(replicas));
+    } else {
+      int chosen = chance.below(backups.size());
+      cluster.world.log("operator", () -> "restores backup " + chosen + " as " + name);
+      Backup backup = Backup.open(backups.get(chosen), OptionalLong.empty());
+      RestoreRun.restore(client, backup, name, replicas, Watcher.NONE);
+      coverage.reachIf(hasGoneBack, Case.BACKUP_RESTORED_AFTER_LOST_HISTORY);
+    }
+  }
+
+  private void backUp(Permacode client, String name) {
+    Location folder = new MemoryLocation();
+    BackupRun.backUp(client, name, folder, Watcher.NONE);
+    cluster.world.log("operator", () -> "has backup " + backups.size());
+    backups.add(folder);
+  }
+
+  private void load(Permacode client, DictionaryInfo info) {
+    Dictionary dictionary = client.dictionary(info.name());
+    String value = "value-" + ++serial;
+    long code = dictionary.load(Strings.of(List.of(value))).codes().get(0);
+    cluster.world.log("operator", () -> "gets code " + code);
+    Snapshot latest = dictionary.latest();
+    told.noteLoad(info, new Recollection.Pair(value, code), latest.rule());
+    for (long erased : told.erasedIn(info)) {
+      Recollection.require(
+          latest.decode(new Codes(new long[] {erased})).text(0) == null,
+          "an erasure was lost, and loads went on");
+    }
+  }
+
+  private static void addNulls(Permacode client, String name, Stream<String> more) {
+    List<String> added = more.toList();
+    client
+        .dictionary(name)
+        .alter(
+            rule ->
+                rule.withNulls(
+                    Stream.concat(rule.nulls().stream(), added.stream()).distinct().toList()));
+  }
+
+  private void erase(Permacode client, DictionaryInfo info) {
+    Snapshot latest = client.dictionary(info.name()).latest();
+    for (long code : latest.codes(Math.max(0, latest.count() - 1), latest.count()).toArray()) {
+      latest.erase(new Codes(new long[] {code}));
+      told.noteErased(info, code);
+    }
+  }
+
+  private void importLaterCodes(Permacode client, DictionaryInfo info) {
+    for (Recollection.Pair pair : told.pairsAbove(info)) {
+      try (Import pairs = client.dictionary(info.name()).beginImport(Reading.DEFAULT)) {
+        Import.Pairs stream = pairs.newStream(Origin.UNNAMED);
+        stream.add(Strings.of(List.of(pair.value())), new Codes(new long[] {pair.code()}));
+        stream.end();
+        pairs.check(true);
+        pairs.commit();
+      }
+    }
+  }
+
+  /** Follows each refusal's advice, and no more. */
+  private void resume(Permacode client, DictionaryInfo info) {
+    told.noteResume(info);
+    long after = info.size();
+    boolean oldRule = false;
+    for (int tries = 0; tries < 5; tries++) {
+      try {
+        if (oldRule) {
+          client.resumeUnderOldRule(info.name(), after);
+        } else if (info.state() == DictionaryInfo.State.HELD && after == info.size()) {
+          client.resume(info.name());
+        } else {
+          client.resume(info.name(), after);
+        }
+        load(client, info);
+        return;
+      } catch (PermacodeException refused) {
+        refused.rethrowUnless(Kind.INVALID);
+        String advice = refused.getMessage();
+        cluster.world.log("operator", () -> "is advised: " + advice);
+        Matcher highest = HIGHEST.matcher(advice);
+        if (highest.find()) {
+          after = Long.parseLong(highest.group(1));
+        } else if (advice.contains("The lost rule")) {
+          addNulls(client, info.name(), NULL.matcher(advice).results().map(MatchResult::group));
+          oldRule = true;
+        } else {
+          throw refused;
+        }
+      }
+    }
+    Recollection.require(false, "the advice of resume leads nowhere");
+  }
+}

@@ -1,0 +1,95 @@
+package dev.permacode.simulator.workload;
+
+import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.values.Rule;
+import dev.permacode.simulator.world.Violation;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What clients were told in all the histories of a {@link HistoriesDrill}. */
+final class Recollection {
+  record Pair(String value, long code) {}
+
+  private record Place(String owner, long code) {}
+
+  private final Map<Place, String> byIdentity = new LinkedHashMap<>();
+  private final Map<Place, String> byName = new LinkedHashMap<>();
+  private final Map<String, Set<String>> nulls = new HashMap<>();
+  private final Set<Place> erased = new LinkedHashSet<>();
+  private final Set<Long> tookLoads = new HashSet<>();
+
+  static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new Violation("Histories", otherwise);
+    }
+  }
+
+  /** For a new value. */
+  void noteLoad(DictionaryInfo dictionary, Pair pair, Rule rule) {
+    noteImport(dictionary, pair);
+    require(
+        byName.put(new Place(dictionary.name(), pair.code()), dictionary.identity()) == null,
+        "the name '%s' gave code %d again".formatted(dictionary.name(), pair.code()));
+    Set<String> owed = nulls.computeIfAbsent(dictionary.identity(), _ -> new TreeSet<>());
+    require(rule.nulls().containsAll(owed), "a load ran without some of the nulls " + owed);
+    owed.addAll(rule.nulls());
+    tookLoads.add(dictionary.id());
+  }
+
+  void noteImport(DictionaryInfo dictionary, Pair pair) {
+    String first =
+        byIdentity.computeIfAbsent(
+            new Place(dictionary.identity(), pair.code()), _ -> pair.value());
+    require(first.equals(pair.value()), pair + " has the code of " + first);
+  }
+
+  List<Pair> pairsAbove(DictionaryInfo dictionary) {
+    return byIdentity.entrySet().stream()
+        .filter(it -> it.getKey().owner().equals(dictionary.identity()))
+        .map(it -> new Pair(it.getValue(), it.getKey().code()))
+        .filter(it -> it.code() > dictionary.size())
+        .toList();
+  }
+
+  void noteRename(DictionaryInfo dictionary) {
+    byName.keySet().removeIf(it -> it.owner().equals(dictionary.name()));
+  }
+
+  /** That gives up its codes under every name. */
+  void noteDrop(DictionaryInfo dictionary) {
+    noteRename(dictionary);
+    byName.values().removeIf(dictionary.identity()::equals);
+  }
+
+  void noteErased(DictionaryInfo dictionary, long code) {
+    erased.add(new Place(dictionary.identity(), code));
+  }
+
+  long[] erasedIn(DictionaryInfo dictionary) {
+    return erased.stream()
+        .filter(it -> it.owner().equals(dictionary.identity()))
+        .mapToLong(Place::code)
+        .toArray();
+  }
+
+  /** That gives lost erasures up. */
+  void noteResume(DictionaryInfo dictionary) {
+    erased.removeIf(it -> it.owner().equals(dictionary.identity()));
+  }
+
+  void noteRestoreOfDisks() {
+    tookLoads.clear();
+  }
+
+  void checkState(DictionaryInfo dictionary) {
+    require(
+        dictionary.state() != DictionaryInfo.State.STOPPED || !tookLoads.contains(dictionary.id()),
+        "'%s' has stopped, though nothing more was lost".formatted(dictionary.name()));
+  }
+}

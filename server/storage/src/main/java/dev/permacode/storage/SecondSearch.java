@@ -75,6 +75,7 @@ final class SecondSearch {
       }
       Run run = runs.get(probes.size());
       run.requireIntact();
+      run.requireChecked();
       probes.add(new Lookup.Probe(ranks, run, 0, keys));
       reached = run.endRank();
     }

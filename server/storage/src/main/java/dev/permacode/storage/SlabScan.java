@@ -14,6 +14,7 @@ final class SlabScan {
     void visit(Strings strings, long[] hashes, int from, int to, int firstOrdinal);
   }
 
+  private final Slab slab;
   private final SlabReader reader;
   private final KeyedHash hash;
   private final Priority priority;
@@ -30,6 +31,7 @@ final class SlabScan {
 
   SlabScan(Slab slab, KeyedHash hash, int fromOrdinal, int toOrdinal, Priority priority) {
     this.priority = priority;
+    this.slab = slab;
     this.reader = new SlabReader(slab);
     this.hash = hash;
     this.count = slab.header().count();
@@ -82,6 +84,7 @@ final class SlabScan {
       parts = new PackedBlock.Parts(reader.block(block, priority));
       end = firsts[block];
       if (end + parts.left() != endOfBlock) {
+        slab.forgetContents();
         throw PermacodeException.damaged(
             "A block has another number of strings than its slab says.");
       }

@@ -9,7 +9,6 @@ import dev.permacode.core.protocol.Reply.Acknowledgement;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.StoredSlab;
 import java.lang.ref.SoftReference;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -32,22 +31,15 @@ public final class StagedSegment {
   /** Guards the drops. It is held while files are read, so it is no monitor. */
   private final Permits dropping;
 
-  private final BitSet dropped = new BitSet(0);
+  private Dropping drops;
 
-  /** A digest of the dropped ordinals, since no other covers the codes that they decide. */
-  private long droppedDigest;
+  /** Made only by a shard's only replica, which no other can outvote (R7). */
+  private @Nullable Dropping secondDrops;
 
-  private int count;
-  private long digest;
   private volatile @Nullable Numbering adopted;
-
-  /** Every string with a code this low is dropped. */
-  private long checkedSize;
 
   /** No string with a higher code is dropped. It is ahead only if a rebase failed halfway. */
   private long attemptedSize;
-
-  private boolean searchCounted;
 
   private StagedSegment(
       DictionarySpec spec, SlabHeader header, @Nullable Slab slab, Permits dropping) {
@@ -56,10 +48,8 @@ public final class StagedSegment {
     this.header = header;
     this.slab = slab;
     this.draft = new SoftReference<>(slab == null ? null : slab.draft().orElse(null));
-    this.count = header.count();
-    this.digest = origin().digest();
-    this.checkedSize = origin().checkedSize();
-    this.attemptedSize = checkedSize;
+    this.drops = new Dropping(header);
+    this.attemptedSize = origin().checkedSize();
   }
 
   static StagedSegment of(DictionarySpec spec, Slab slab) {
@@ -145,10 +135,36 @@ public final class StagedSegment {
   private Acknowledgement rebaseAlone(Chain chain, long size) {
     dropThrough(chain, size);
     // A failed read leaves the drops partial, and its mark may have been taken off again.
-    if (checkedSize < size || isDamaged()) {
+    if (slab != null && (drops.checkedSize() < size || slab.isDamaged())) {
       throw PermacodeException.damaged("A segment of shard " + header.shard() + " is damaged.");
     }
-    return new Acknowledgement(header.shard(), count, digest);
+    if (spec.majority() == 1 && !comesOutAlikeAgain(chain, size)) {
+      drops = new Dropping(header);
+      secondDrops = null;
+      String fault =
+          "Two rebases of shard %d of '%s' disagree. Test this machine's memory."
+              .formatted(header.shard(), spec.name());
+      System.getLogger(StagedSegment.class.getName()).log(System.Logger.Level.WARNING, fault);
+      throw PermacodeException.damaged(fault);
+    }
+    return drops.left(header.shard());
+  }
+
+  /** What the two workings share is under a seal, or is read again from checked pages. */
+  private boolean comesOutAlikeAgain(Chain chain, long size) {
+    Dropping second = secondDrops == null ? new Dropping(header) : secondDrops;
+    secondDrops = second;
+    if (slab != null) {
+      if (second.checkedSize() < size) {
+        slab.forgetContents();
+        chain.between(second.checkedSize(), size).forEach(link -> link.slab().forgetContents());
+      }
+      second.advance(spec, slab, chain, size);
+      if (header.seal() != 0 && !header.hasSealOf(spec)) {
+        throw slab.markChanged();
+      }
+    }
+    return second.agreesWith(drops) && chain.intactRanks().isPresent();
   }
 
   private void dropThrough(Chain chain, long size) {
@@ -156,38 +172,9 @@ public final class StagedSegment {
       throw PermacodeException.unavailable("Shard " + header.shard() + " is at another version.");
     }
     attemptedSize = size;
-    if (slab != null && !searchCounted) {
-      checkedSize = isSearchWhole(chain) ? checkedSize : 0;
-      searchCounted = true;
+    if (slab != null) {
+      drops.advance(spec, slab, chain, size);
     }
-    if (slab == null
-        || size <= checkedSize
-        || new Rivals(spec, slab, chain, checkedSize, size, this::drop).find()) {
-      checkedSize = size;
-    }
-  }
-
-  /**
-   * Whether the builder's chain had as many strings as this one. Both of its searches went by that
-   * chain, so if it lacked a link this replica must do the whole search itself.
-   */
-  private boolean isSearchWhole(Chain chain) {
-    long size = origin().checkedSize();
-    return header.seal() == 0
-        || Link.countThrough(chain.between(0, size), size) == origin().checkedCount();
-  }
-
-  private void drop(int ordinal, long digestTerm) {
-    if (!dropped.get(ordinal)) {
-      dropped.set(ordinal);
-      droppedDigest += termOf(ordinal);
-      count--;
-      digest -= digestTerm;
-    }
-  }
-
-  private static long termOf(int ordinal) {
-    return Digests.mix(ordinal + 1L);
   }
 
   /** Makes this the chain's next link, if its content is what the catalog committed. */
@@ -198,12 +185,14 @@ public final class StagedSegment {
   private Optional<Link> adoptAlone(Chain chain, Step step) {
     Change.Segment committed = step.segment();
     dropThrough(chain, step.parent().size());
-    long extended = Digests.extendShard(chain.digest(), committed.firstCode(), count, digest);
+    Acknowledgement left = drops.left(header.shard());
+    long extended =
+        Digests.extendShard(chain.digest(), committed.firstCode(), left.count(), left.digest());
     if (slab == null || extended != committed.shardDigest()) {
       return Optional.empty();
     }
-    Numbering numbering = Numbering.skipping(dropped, header.count(), committed.firstCode());
-    if (dropped.stream().mapToLong(StagedSegment::termOf).sum() != droppedDigest) {
+    Numbering numbering = drops.numbering(header.count(), committed.firstCode()).orElse(null);
+    if (numbering == null) {
       return Optional.empty();
     }
     adopted = numbering;

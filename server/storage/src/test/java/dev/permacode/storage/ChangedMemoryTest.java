@@ -44,8 +44,8 @@ class ChangedMemoryTest {
     TestReplica.load(numbered(50, 120), replica);
     replica.rebase(load, 0);
     reference.commit(load);
-    ((BitSet) field(StagedSegment.class, "dropped").get(shard.staged(load.id()).orElseThrow()))
-        .flip(3);
+    Object drops = field(StagedSegment.class, "drops").get(shard.staged(load.id()).orElseThrow());
+    ((BitSet) field(Dropping.class, "ordinals").get(drops)).flip(3);
 
     assertThat(replica.follow()).isFalse();
     assertHeals();

@@ -4,6 +4,7 @@ import static dev.permacode.storage.Reference.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
@@ -13,6 +14,7 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.CheckTimes;
 import dev.permacode.storage.cache.Priority;
+import dev.permacode.storage.index.IndexFile;
 import dev.permacode.testkit.InlineScheduler;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -106,6 +108,22 @@ class FlippedBitTest {
     assertThatThrownBy(() -> replica.confirmMisses(0, List.of("apple")))
         .hasMessageContaining("their digest");
     assertThat(replica.holdings.files().getFirst().checks().except()).containsExactly(0);
+  }
+
+  @Test
+  void aMissWaitsForTheCheckOfARunThatWasFoundOnDisk() {
+    TestReplica.load(List.of("apple"), replica);
+    replica.index();
+    String file = replica.files(IndexFile.SUFFIX).getFirst();
+    byte[] bytes = replica.disk.bytesOf(file);
+    int checked = 508;
+    int salt = Bytes.getInt(bytes, checked) ^ Bytes.checksum(bytes, 0, checked);
+    bytes[18] ^= 1;
+    Bytes.setInt(bytes, checked, salt ^ Bytes.checksum(bytes, 0, checked));
+    replica.disk.putKeepingTime(file, bytes);
+    replica.restart();
+
+    assertNoneIsConfirmedNew(List.of("apple"));
   }
 
   @Test

@@ -101,6 +101,10 @@ final class MemoryDisk implements Disk {
     content.size = bytes.length;
   }
 
+  void putKeepingTime(String name, byte[] bytes) {
+    files.get(name).bytes = bytes.clone();
+  }
+
   /** With its time of last change. */
   void moveFrom(MemoryDisk other, String name) {
     files.put(name, other.files.remove(name));

@@ -42,7 +42,11 @@ final class Reference {
   private long lastAttempt;
 
   Reference(int shards, int hashBits, long firstCode) {
-    this.spec = new DictionarySpec(0xD1C7, "test", 7, shards, 3, hashBits, firstCode);
+    this(shards, 3, hashBits, firstCode);
+  }
+
+  Reference(int shards, int replicas, int hashBits, long firstCode) {
+    this.spec = new DictionarySpec(0xD1C7, "test", 7, shards, replicas, hashBits, firstCode);
     this.hash = spec.hash();
     heads.add(spec.emptyHead());
   }

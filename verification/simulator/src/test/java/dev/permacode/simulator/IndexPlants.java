@@ -6,6 +6,9 @@ import java.util.List;
 /** Bugs in indexes, their checks and the searches. */
 final class IndexPlants {
 
+  private static final Edit NO_CHECK_AFTER_A_START =
+      new Edit("storage.SecondSearch", "run.requireChecked();", "");
+
   static final List<Plant> ALL =
       List.of(
           new Plant(
@@ -23,10 +26,14 @@ final class IndexPlants {
           new Plant(
               "R4 a new index is let out whatever its check says",
               "test WrongIndexTest aBitFlipsAsItIsWritten",
-              new Edit("storage.index.IndexFileWriter", "kept.forEach(RunScan::check);", "")),
+              new Edit(
+                  "storage.index.IndexFileWriter",
+                  "kept.forEach(RunScan::check);",
+                  "kept.forEach(Run::markChecked);")),
           new Plant(
               "R4 an index that was found on disk proves a miss unchecked",
               "test WrongIndexTest everyStoredCopyIsWrongUnderItsChecksum",
+              NO_CHECK_AFTER_A_START,
               new Edit(
                   "storage.index.IndexFile",
                   "!name.endsWith(ending(cache.disk().modified(name)))",
@@ -56,6 +63,7 @@ final class IndexPlants {
               new Edit("server.replica.CandidateMerge", "digest != slice.digest", "false")),
           new Plant(
               "R4 a storm's flipped bits meet no guard",
+              NO_CHECK_AFTER_A_START,
               new Edit("storage.SecondSearch", "if (found) {", "if (false) {"),
               new Edit(
                   "storage.index.IndexFile",

@@ -118,7 +118,7 @@ class QuietClusterTest {
           List<Request<?>> requests = watch(run);
           run.cluster.world.runFor(Duration.ofSeconds(2));
           assertThat(requests).noneMatch(NodeRequest.Pulse.class::isInstance);
-          run.cluster.world.runFor(Duration.ofSeconds(8));
+          run.cluster.world.runFor(Duration.ofSeconds(4));
           assertThat(requests).anyMatch(NodeRequest.Pulse.class::isInstance);
           leader.process().resume();
         });

@@ -52,8 +52,9 @@ class SlowDisksTest implements Observer {
 
   private record Hour(Duration time, int strikes, long offered) {}
 
-  private final Scene scene = new Scene(1, NODES, 8 * NODES, 32 << 20);
-  private final Random random = new Random(1);
+  private static final int SEED = Integer.getInteger("seed", 1);
+  private final Scene scene = new Scene(SEED, NODES, 8 * NODES, 32 << 20);
+  private final Random random = new Random(SEED);
   private final List<String> known = fresh(240_000);
   private final Map<String, Long> codes = new HashMap<>();
   private long offered;

@@ -45,9 +45,9 @@ final class StoragePlants {
           new Plant(
               "R7 a replica keeps the result of a rebase that lost",
               new Edit(
-                  "storage.StagedSegment",
-                  "|| size <= checkedSize",
-                  "|| size <= checkedSize || checkedSize != origin().checkedSize()")),
+                  "storage.Dropping",
+                  "size <= checkedSize",
+                  "size <= checkedSize || checkedSize != ((SlabHeader.Staged) slab.header().origin()).checkedSize()")),
           new Plant(
               "R8 staged files go before their outcome is recorded",
               new Edit("storage.ShardHolding", "progress.isClosed(id.attempt())", "true")),

@@ -45,8 +45,12 @@ final class Branch<R extends Reply> {
     open.put(nextId++, question);
   }
 
-  void remove(Question<R> question) {
-    open.values().remove(question);
+  /** Gives up the questions that have waited so long. The fault may be in the relay's links. */
+  List<Question<R>> takeOlderThan(Duration age) {
+    List<Question<R>> old =
+        open.values().stream().filter(it -> it.age().compareTo(age) > 0).toList();
+    open.values().removeAll(old);
+    return old;
   }
 
   /** Calls the relay, if there is something to ask and no call is open. */
@@ -102,7 +106,9 @@ final class Branch<R extends Reply> {
       }
     }
     Duration held = Collections.min(List.of(ended.call().age(), NodeRequest.Distribute.HOLD));
-    open.headMap(ended.nextId()).values().forEach(question -> question.noteWait(held));
+    open.headMap(ended.nextId())
+        .values()
+        .forEach(question -> question.noteWait(ended.relay(), held));
     return unreached;
   }
 

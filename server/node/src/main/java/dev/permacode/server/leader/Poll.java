@@ -85,12 +85,18 @@ final class Poll<R extends Reply> implements AutoCloseable {
     return question != null && question.age().compareTo(patience) < 0;
   }
 
-  /** Reports the questions that have ended, and gives up on those older than the patience. */
+  /**
+   * Reports the questions that have ended, and gives up on those older than the patience. No node
+   * fails on a relay's word: after half of that time there, it is asked directly.
+   */
   void collect(Duration patience, Listener<R> listener) {
-    branches.values().forEach(branch -> toAskDirectly.addAll(branch.collect()));
+    for (Branch<R> branch : branches.values()) {
+      toAskDirectly.addAll(branch.collect());
+      toAskDirectly.addAll(branch.takeOlderThan(patience.dividedBy(2)));
+    }
     for (Iterator<Question<R>> all = open.values().iterator(); all.hasNext(); ) {
       Question<R> question = all.next();
-      if (question.isDone() || question.age().compareTo(patience) > 0) {
+      if (question.isDone() || (question.isDirect() && question.age().compareTo(patience) > 0)) {
         all.remove();
         end(question, listener);
       }
@@ -100,12 +106,11 @@ final class Poll<R extends Reply> implements AutoCloseable {
   private void end(Question<R> question, Listener<R> listener) {
     if (!question.reachedNode()) {
       office.relays.suspect(question.node);
-      toAskDirectly.remove(question);
-      branches.values().forEach(branch -> branch.remove(question));
     }
+    question.slowerRelay().ifPresent(office.relays::suspect);
     R answer;
     try {
-      answer = question.result(office.catalog.topology());
+      answer = question.result();
     } catch (PermacodeException e) {
       listener.failed(question.node, e.getMessage());
       return;

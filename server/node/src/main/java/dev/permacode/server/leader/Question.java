@@ -2,8 +2,9 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Reply;
-import dev.permacode.core.protocol.Topology;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** One node's open question in a {@link Poll}: it is with a relay, until it is asked directly. */
@@ -13,6 +14,9 @@ final class Question<R extends Reply> {
   private @Nullable Call<R> direct;
   private byte @Nullable [] relayed;
   private Duration waitedAtRelay = Duration.ZERO;
+
+  /** The relay at which it last waited. */
+  private int relay;
 
   Question(int node) {
     this.node = node;
@@ -26,11 +30,23 @@ final class Question<R extends Reply> {
     relayed = reply;
   }
 
-  void noteWait(Duration atRelay) {
+  void noteWait(int relay, Duration atRelay) {
+    this.relay = relay;
     waitedAtRelay = waitedAtRelay.plus(atRelay);
   }
 
-  /** How long the node itself has taken. Time lost to a relay is not held against it. */
+  /** The relay, if the node has since answered the leader sooner than it answered that. */
+  OptionalInt slowerRelay() {
+    return reachedNode() && age().compareTo(waitedAtRelay) < 0
+        ? OptionalInt.of(relay)
+        : OptionalInt.empty();
+  }
+
+  boolean isDirect() {
+    return direct != null;
+  }
+
+  /** How long it has waited at relays or, once it is asked directly, since then. */
   Duration age() {
     return direct == null ? waitedAtRelay : direct.age();
   }
@@ -45,13 +61,8 @@ final class Question<R extends Reply> {
   }
 
   /** As {@link Call#result}. */
-  R result(Topology topology) {
-    if (direct != null) {
-      return direct.result();
-    } else if (relayed == null) {
-      throw Call.late(topology.member(node).address());
-    }
-    return Call.resultOf(relayed);
+  R result() {
+    return direct != null ? direct.result() : Call.resultOf(Objects.requireNonNull(relayed));
   }
 
   void cancel() {

@@ -45,6 +45,21 @@ final class Quorums<T> {
     return blanks;
   }
 
+  /**
+   * As {@link #count}, but an only holder must say it twice running, since no other can second it.
+   */
+  void countSeconded(int node, int shard, T answer) {
+    if (layout.spec().majority() > 1) {
+      count(node, shard, answer);
+    } else if (layout.holds(node, shard) && agreed.get(shard) == null) {
+      T before = seconded.get(shard);
+      if (answer.equals(before)) {
+        count(node, shard, answer);
+      }
+      seconded.set(shard, answer.equals(before) ? before : answer);
+    }
+  }
+
   /** Counts the node once, and only if it holds the shard. */
   void count(int node, int shard, T answer) {
     int alike = 0;

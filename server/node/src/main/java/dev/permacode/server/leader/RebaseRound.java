@@ -44,6 +44,9 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   private final Quorums<Acknowledgement> acknowledged;
   private final Map<Integer, String> trouble = new TreeMap<>();
 
+  /** How often each node has answered. An only replica is asked a second time at once. */
+  private final Map<Integer, Integer> answers = new TreeMap<>();
+
   RebaseRound(
       Office office, Signal news, Attempt attempt, long[] runs, Optional<SparseRun> onlyRun) {
     this.office = office;
@@ -81,6 +84,13 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
               }
             });
     poll.ask(topology, Arrays.stream(nodes).filter(node -> needed[node]), request, PAUSE);
+    if (layout.spec().majority() == 1) {
+      poll.ask(
+          topology,
+          Arrays.stream(nodes).filter(node -> needed[node] && answers.getOrDefault(node, 0) == 1),
+          request,
+          Duration.ZERO);
+    }
     return false;
   }
 
@@ -93,8 +103,9 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
       return;
     }
     trouble.put(node, "It is still catching up.");
+    answers.merge(node, 1, Integer::sum);
     for (Acknowledgement content : answer.shards()) {
-      acknowledged.count(node, content.shard(), content);
+      acknowledged.countSeconded(node, content.shard(), content);
     }
   }
 
@@ -109,7 +120,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
 
   /**
    * The record under its checksum. No replica could follow one with a wrong bit, so it is worked
-   * out again from other holders' answers.
+   * out again from other answers.
    */
   byte[] encode(Command.Commit commit) {
     byte[] record = office.encode(commit);

@@ -11,7 +11,9 @@ import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
 import dev.permacode.server.catalog.Catalog;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,12 +21,46 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bit flips in the leader's record of a commit, before a checksum covers it. */
 class CommitRecordTest {
-  private static Reply acknowledge(int node, NodeRequest.Rebase rebase) {
+  private static Reply acknowledge(int node, NodeRequest.Rebase rebase, long firstDigest) {
     return new Reply.Rebased(
         node,
         rebase.rebase(),
         rebase.parent().digest(),
-        List.of(new Acknowledgement(0, 5, 77), new Acknowledgement(1, 6, 88)));
+        List.of(new Acknowledgement(0, 5, firstDigest), new Acknowledgement(1, 6, 88)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesOneWrongAnswerOfAnOnlyReplica(int wrongAnswer, @TempDir Path folder) {
+    Map<Integer, Integer> answers = new HashMap<>();
+    ManualClock clock = new ManualClock();
+    Office office =
+        FakeNodes.office(
+            clock,
+            folder,
+            (_, call) ->
+                acknowledge(
+                    call.node(),
+                    (NodeRequest.Rebase) call.request(),
+                    answers.merge(call.node(), 1, Integer::sum) == wrongAnswer ? 76 : 77));
+    FakeNodes.createOnThree(office, 2, 1);
+    office.propose(new Command.Begin(1, "hour", 1));
+    try (RebaseRound round = newRound(office)) {
+      while (!round.advance()) {
+        assertThat(++clock.seconds).isLessThan(10);
+      }
+
+      assertThat(round.commit().segmentDigests()).containsExactly(77, 88);
+    }
+  }
+
+  private static RebaseRound newRound(Office office) {
+    return new RebaseRound(
+        office,
+        new Signal(office.scheduler),
+        office.catalog.attempts().getFirst(),
+        new long[] {9},
+        Optional.empty());
   }
 
   @ParameterizedTest
@@ -34,16 +70,10 @@ class CommitRecordTest {
         FakeNodes.office(
             new ManualClock(),
             folder,
-            (_, call) -> acknowledge(call.node(), (NodeRequest.Rebase) call.request()));
+            (_, call) -> acknowledge(call.node(), (NodeRequest.Rebase) call.request(), 77));
     FakeNodes.createOnThree(office, 2, 3);
     office.propose(new Command.Begin(1, "hour", 1));
-    try (RebaseRound round =
-        new RebaseRound(
-            office,
-            new Signal(office.scheduler),
-            office.catalog.attempts().getFirst(),
-            new long[] {9},
-            Optional.empty())) {
+    try (RebaseRound round = newRound(office)) {
       round.advance();
       assertThat(round.advance()).isTrue();
       Command.Commit commit = round.commit();

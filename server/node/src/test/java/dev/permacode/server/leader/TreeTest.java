@@ -49,6 +49,7 @@ class TreeTest implements Poll.Listener<Reply.Rebased> {
   private final Set<Integer> frozen = new HashSet<>();
   private final Set<Integer> dead = new HashSet<>();
   private final Set<Link> cut = new HashSet<>();
+  private final Set<Link> silent = new HashSet<>();
   private final Set<Integer> answered = new HashSet<>();
   private final Set<Integer> failed = new HashSet<>();
   private Duration relayDelay = Duration.ZERO;
@@ -57,7 +58,7 @@ class TreeTest implements Poll.Listener<Reply.Rebased> {
     Envelope envelope = Envelope.decode(message);
     int to = envelope.node();
     used.add(new Link(from, to));
-    if (frozen.contains(to)) {
+    if (frozen.contains(to) || silent.contains(new Link(from, to))) {
       return new CompletableFuture<>();
     } else if (dead.contains(to) || cut.contains(new Link(from, to))) {
       return CompletableFuture.failedFuture(PermacodeException.unavailable("Cannot reach it."));
@@ -146,6 +147,15 @@ class TreeTest implements Poll.Listener<Reply.Rebased> {
     frozen.add(40);
     pollOnce(100);
     assertThat(failed).containsExactly(40);
+  }
+
+  @Test
+  void noNodeFailsForARelayWhoseLinksAreSilent() {
+    IntStream.range(33, 64).forEach(node -> silent.add(new Link(32, node)));
+
+    pollOnce(100);
+
+    assertThat(failed).isEmpty();
   }
 
   @Test

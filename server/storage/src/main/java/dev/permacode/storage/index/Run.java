@@ -35,6 +35,9 @@ public final class Run {
 
   private volatile @Nullable RunFilter filter;
 
+  /** Whether this process has compared its entries with its sum. */
+  private volatile boolean checked;
+
   Run(StoredRun header, IndexFile file, long position) {
     this(header, file, position, new byte[0]);
   }
@@ -67,6 +70,17 @@ public final class Run {
     if (seal != sumOfHeader()) {
       throw damaged("has changed in memory");
     }
+  }
+
+  /** A checksum and a file's time don't show that a run found on disk is the one that was built. */
+  public void requireChecked() {
+    if (!checked) {
+      RunScan.check(this);
+    }
+  }
+
+  void markChecked() {
+    checked = true;
   }
 
   public int shard() {

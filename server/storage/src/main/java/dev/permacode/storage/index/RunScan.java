@@ -167,6 +167,7 @@ public final class RunScan {
         || sum + outline.sum() != run.header.sum()) {
       throw run.damaged("does not match its strings");
     }
+    run.markChecked();
   }
 
   /** The run's sum is made from its values, so it can't show that they were worked out wrongly. */

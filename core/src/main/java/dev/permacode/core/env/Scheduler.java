@@ -43,6 +43,11 @@ public interface Scheduler {
     execute(task);
   }
 
+  /** Stands for the caller's thread, and is equal to no other that is running. */
+  default Object thread() {
+    return Thread.currentThread();
+  }
+
   /** Waits until the future is done, in any way, or the time is up. Returns whether it is done. */
   boolean await(CompletableFuture<?> future, Duration timeout);
 

@@ -1,6 +1,7 @@
 package dev.permacode.server;
 
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.storage.cache.Cache;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,26 +16,35 @@ public final class Ages {
     this.scheduler = scheduler;
   }
 
-  public <T> T during(Supplier<T> work) {
-    Runnable ended = begin();
+  /**
+   * Work that reads is as old as its last read, so that a slow disk is not taken for a hung one.
+   */
+  public <T> T during(Cache cache, Supplier<T> work) {
+    Object thing = begin();
     try {
-      return work.get();
+      return cache.observing(() -> renew(thing), work);
     } finally {
-      ended.run();
+      end(thing);
     }
   }
 
   /** Returns the same future. */
   <T> CompletableFuture<T> watch(CompletableFuture<T> work) {
-    Runnable ended = begin();
-    var _ = work.whenComplete((_, _) -> ended.run());
+    Object thing = begin();
+    var _ = work.whenComplete((_, _) -> end(thing));
     return work;
   }
 
-  private synchronized Runnable begin() {
+  private synchronized Object begin() {
     Object thing = new Object();
     startNanos.put(thing, scheduler.nanoTime());
-    return () -> end(thing);
+    return thing;
+  }
+
+  private synchronized void renew(Object thing) {
+    if (startNanos.containsKey(thing)) {
+      startNanos.putLast(thing, scheduler.nanoTime());
+    }
   }
 
   private synchronized void end(Object thing) {

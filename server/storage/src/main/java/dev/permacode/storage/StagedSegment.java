@@ -39,7 +39,7 @@ public final class StagedSegment {
   private volatile @Nullable Numbering adopted;
 
   /** No string with a higher code is dropped. It is ahead only if a rebase failed halfway. */
-  private long attemptedSize;
+  private volatile long attemptedSize;
 
   private StagedSegment(
       DictionarySpec spec, SlabHeader header, @Nullable Slab slab, Permits dropping) {
@@ -125,6 +125,10 @@ public final class StagedSegment {
 
   public boolean needsRebase(long size) {
     return slab != null && size > origin().checkedSize();
+  }
+
+  public boolean isUntriedAt(long size) {
+    return size > attemptedSize;
   }
 
   /** Drops every string that has a code up to {@code size}, and describes what is left. */

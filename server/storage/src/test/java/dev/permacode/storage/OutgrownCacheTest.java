@@ -55,7 +55,8 @@ class OutgrownCacheTest {
   }
 
   private long readsForNewStrings() {
-    // The first search after a restart checks the slab.
+    // The first search after a restart checks the slab, which pushes the run out of the cache.
+    run().requireChecked();
     replica.assertAnswers(reference.head(), 0, List.of("first"));
     long before = replica.holdings.cache().usage().reads();
     for (String id : ids(STRINGS, STRINGS + 200)) {

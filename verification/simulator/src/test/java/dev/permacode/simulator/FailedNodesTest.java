@@ -42,7 +42,7 @@ class FailedNodesTest {
       cluster = run.cluster;
       run.workload.createDictionary();
       assertThat(loadsWithin(SOON)).isTrue();
-      pass(Duration.ofSeconds(2));
+      run.heal();
       before = layout();
     }
 
@@ -154,7 +154,9 @@ class FailedNodesTest {
           failed.forEach(host -> host.drive().mend());
           stage.pass(SOON);
           // An even share is six, and placement comes within one of that.
-          failed.forEach(host -> assertThat(stage.replicasOn(List.of(host))).isBetween(5, 7));
+          assertThat(stage.cluster.hosts())
+              .allSatisfy(host -> assertThat(stage.replicasOn(List.of(host))).isBetween(5, 7));
+          assertThat(stage.layout().moves()).isEmpty();
         });
   }
 

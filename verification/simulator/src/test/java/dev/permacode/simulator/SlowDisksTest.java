@@ -17,7 +17,6 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskSpeed;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -120,7 +119,7 @@ class SlowDisksTest implements Observer {
   }
 
   @Test
-  void aLongReadThatAdvancesIsNotSentAgain() throws Exception {
+  void aLongReadThatAdvancesIsNotSentAgain() {
     scene.cluster.hosts().forEach(host -> host.drive().slowBy(10));
     long start = scene.world.nanos();
     List<Duration> sentAfter = new ArrayList<>();
@@ -138,12 +137,38 @@ class SlowDisksTest implements Observer {
     scene.world.runUntil(read::isDone, Scene.LIMIT.multipliedBy(10));
     assertThat(scene.since(start)).as("the read is long").isGreaterThan(Duration.ofSeconds(15));
 
-    KnownIssue.expectFailure(
-        "slow-read-is-taken-for-hung",
-        () -> {
-          assertThat(read).isCompleted();
-          assertThat(sentAfter).allMatch(time -> time.toSeconds() < 10);
-        });
+    assertThat(read).isCompleted();
+    assertThat(sentAfter).allMatch(time -> time.toSeconds() < 10);
+  }
+
+  @Test
+  void aRebaseThatAdvancesMayOutlastTheTimeout() {
+    Strings rows = Strings.of(fresh(NEW));
+    Scene.Client writer = scene.new Client();
+    Load load =
+        writer.call(
+            it -> {
+              Load begun = it.dictionary("ids").begin(LoadOptions.defaults());
+              RowStream stream = begun.newStream();
+              stream.add(rows);
+              stream.end();
+              begun.prepare();
+              return begun;
+            });
+    load(fresh(60_000));
+    for (Host host : scene.cluster.hosts()) {
+      host.process().kill();
+      host.startIfDown();
+    }
+    scene.world.runFor(Duration.ofSeconds(15));
+    scene.cluster.hosts().forEach(host -> host.drive().slowBy(20));
+    long start = scene.world.nanos();
+
+    CompletableFuture<LoadResult> commit = writer.start(_ -> load.commit());
+    scene.world.runUntil(commit::isDone, Scene.LIMIT.multipliedBy(10));
+
+    assertThat(commit).isCompleted();
+    assertThat(scene.since(start)).as("the rebase is long").isGreaterThan(Scene.LIMIT.dividedBy(2));
   }
 
   @Test

@@ -7,7 +7,8 @@ import dev.permacode.core.wire.Tag;
  * strings.
  *
  * @param busyNanos how long it has had any to do
- * @param stillNanos the age of its oldest running step or, with none, how long the work has waited
+ * @param stillNanos the longest that a running step has gone without a read or, with none, how long
+ *     the work has waited
  */
 public record Work(
     @Tag(1) long waiting,

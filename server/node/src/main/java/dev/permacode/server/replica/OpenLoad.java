@@ -1,5 +1,6 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Call;
@@ -8,6 +9,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.storage.Chain;
 import dev.permacode.storage.StagedSegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,7 @@ final class OpenLoad implements AutoCloseable {
 
   private final Shards shards;
   private final Deadline linger;
+  private final AtomicLong rebaseSteps = new AtomicLong();
   private volatile boolean closed;
   private volatile @Nullable StagingPass pass;
 
@@ -53,7 +57,7 @@ final class OpenLoad implements AutoCloseable {
             shards.machine.scheduler(),
             shards.machine.searches(),
             shards.machine.lookupThreads() + 1,
-            new WorkCount(shards.machine.scheduler()),
+            new WorkCount(shards.machine.scheduler(), shards.machine.cache()),
             () -> inRoom(newSearch.apply(this)));
   }
 
@@ -78,6 +82,30 @@ final class OpenLoad implements AutoCloseable {
     news.raiseAfter(all);
     return all.thenApply(
         _ -> new Reply.Blocks(codes.stream().map(CompletableFuture::join).toList()));
+  }
+
+  /** Counts each read, and each segment that gets further. A try that fails counts for nothing. */
+  Reply.Acknowledgement rebase(StagedSegment segment, Chain chain, long size) {
+    AtomicLong own = new AtomicLong();
+    Runnable step =
+        () -> {
+          own.incrementAndGet();
+          rebaseSteps.incrementAndGet();
+        };
+    boolean isNew = segment.isUntriedAt(size);
+    try {
+      Reply.Acknowledgement left =
+          shards.machine.cache().observing(step, () -> segment.rebase(chain, size));
+      rebaseSteps.addAndGet(isNew ? 1 : 0);
+      return left;
+    } catch (PermacodeException e) {
+      rebaseSteps.addAndGet(-own.get());
+      throw e;
+    }
+  }
+
+  long rebaseSteps() {
+    return rebaseSteps.get();
   }
 
   /** Whether the catalog has recorded the attempt's outcome. */

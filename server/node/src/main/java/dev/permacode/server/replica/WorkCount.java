@@ -3,10 +3,12 @@ package dev.permacode.server.replica;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Work;
 import dev.permacode.server.Ages;
+import dev.permacode.storage.cache.Cache;
 
 /** Counts work that waits, runs and is done. */
 final class WorkCount {
   private final Scheduler scheduler;
+  private final Cache cache;
   private final Ages steps;
   private long waiting;
   private long running;
@@ -14,7 +16,8 @@ final class WorkCount {
   private long busyNanos;
   private long changedAtNanos;
 
-  WorkCount(Scheduler scheduler) {
+  WorkCount(Scheduler scheduler, Cache cache) {
+    this.cache = cache;
     this.scheduler = scheduler;
     this.steps = new Ages(scheduler);
   }
@@ -32,6 +35,7 @@ final class WorkCount {
     change(-amount, amount, 0);
     try {
       steps.during(
+          cache,
           () -> {
             step.run();
             return true;

@@ -2,12 +2,15 @@ package dev.permacode.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Cache;
 import dev.permacode.testkit.InlineScheduler;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Threads start only when the test lets them. */
 @SuppressWarnings("FutureReturnValueIgnored") // Most tests look at the searches.
@@ -24,8 +28,12 @@ class OffersTest extends InlineScheduler {
   private final Queue<Runnable> threads = new ArrayDeque<>();
   private final Queue<Runnable> whileWaiting = new ArrayDeque<>();
   private final List<List<Long>> runsOfEachSearch = new ArrayList<>();
-  private final Offers offers =
-      new Offers(this, new WorkQueue(this, 4), 2, new WorkCount(this), () -> this::search);
+  private final Offers offers;
+
+  OffersTest(@TempDir Path folder) {
+    WorkCount count = new WorkCount(this, new Cache(this, new LocalDisk(folder), 0));
+    offers = new Offers(this, new WorkQueue(this, 4), 2, count, () -> this::search);
+  }
 
   @Override
   public void execute(Runnable task) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The one way to a node's strings and indexes. It has memory of its own, which other work on the
@@ -278,6 +279,11 @@ public final class Cache {
    */
   public void prepareToGrow() {
     pages.prepareToGrow();
+  }
+
+  /** The listener hears each time that the disk has done something for this thread's work. */
+  public <T> T observing(Runnable listener, Supplier<T> work) {
+    return queue.observing(listener, work);
   }
 
   /** Gives one read of the disk its turn. It need not be of a cached file. */

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,8 @@ final class DiskQueue {
     }
   }
 
-  private record Job(Operation operation, Lane lane, CompletableFuture<Boolean> done) {}
+  private record Job(
+      Operation operation, Lane lane, Runnable listener, CompletableFuture<Boolean> done) {}
 
   private static final class Lane {
     final Queue<Iterator<Job>> batches = new ArrayDeque<>();
@@ -66,6 +69,7 @@ final class DiskQueue {
   private final int depth;
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final DiskRates rates = new DiskRates();
+  private final Map<Object, Runnable> listenersByThread = new ConcurrentHashMap<>();
   private int running;
   private int waiting;
   private long reads;
@@ -79,11 +83,24 @@ final class DiskQueue {
     }
   }
 
+  <T> T observing(Runnable listener, Supplier<T> work) {
+    Object thread = scheduler.thread();
+    Runnable outer = listenersByThread.put(thread, listener);
+    try {
+      return work.get();
+    } finally {
+      listenersByThread.compute(thread, (_, _) -> outer);
+    }
+  }
+
   /** Waits for the operations, and throws what the first that failed threw. */
   void run(List<Operation> batch, Priority priority) {
     Lane lane = Objects.requireNonNull(lanes.get(priority));
+    Runnable listener = listenersByThread.getOrDefault(scheduler.thread(), () -> {});
     List<Job> jobs =
-        batch.stream().map(each -> new Job(each, lane, new CompletableFuture<>())).toList();
+        batch.stream()
+            .map(each -> new Job(each, lane, listener, new CompletableFuture<>()))
+            .toList();
     if (jobs.size() == 1 && startAtOnce(jobs.getFirst())) {
       perform(jobs.getFirst());
     } else if (!jobs.isEmpty()) {
@@ -163,6 +180,7 @@ final class DiskQueue {
             () -> {
               try {
                 job.operation.work.run();
+                job.listener.run();
                 return true;
               } finally {
                 noteEnd(job);

@@ -19,6 +19,7 @@ import java.util.TreeMap;
  */
 public final class FlippedBitDrill {
   private static final int PAGE_BYTES = 512;
+  private static final int BUCKETS_AT = 128;
   private static final int CHECKED_BYTES = PAGE_BYTES - Integer.BYTES;
 
   /** Runs of the simulator's size store at least so many of a fingerprint's bits as they are. */
@@ -31,6 +32,10 @@ public final class FlippedBitDrill {
   private final String value;
   private final int fingerprint;
   private final int bit;
+
+  /** Whether to flip one of the bits that stand for the rest of a fingerprint. */
+  private final boolean inBuckets;
+
   private boolean flipped;
 
   private FlippedBitDrill(Workload workload) {
@@ -38,7 +43,8 @@ public final class FlippedBitDrill {
     this.cluster = workload.cluster;
     this.value = "flipped-" + cluster.chance.anyLong();
     this.fingerprint = (int) ((cluster.ledger.hash(value) * cluster.settings.shards()) >>> 32);
-    this.bit = cluster.chance.below(LEAST_LOW_BITS);
+    this.bit = cluster.chance.below(Byte.SIZE * PAGE_BYTES);
+    this.inBuckets = cluster.chance.oneIn(3);
   }
 
   /** The cluster must be whole, and may be left with a node down. */
@@ -62,7 +68,9 @@ public final class FlippedBitDrill {
       flipOnceIn("write");
     }
     load();
-    cluster.world.runFor(UNTIL_SAVED);
+    if (!cluster.chance.oneIn(4)) {
+      cluster.world.runFor(UNTIL_SAVED);
+    }
     if (when != Case.R4_BIT_FLIPS_IN_A_NEW_INDEX) {
       // Not otherwise: verify would find the bit before the load could.
       workload.checks.recovery().awaitWholeness();
@@ -123,7 +131,9 @@ public final class FlippedBitDrill {
       if (entry >= 0) {
         int salted =
             Bytes.getInt(pages, page + CHECKED_BYTES) ^ Bytes.checksum(pages, page, CHECKED_BYTES);
-        pages[page + (entry + bit) / Byte.SIZE] ^= (byte) (1 << ((entry + bit) % Byte.SIZE));
+        int at =
+            inBuckets ? BUCKETS_AT + bit % bucketBits(pages, page) : entry + bit % LEAST_LOW_BITS;
+        pages[page + at / Byte.SIZE] ^= (byte) (1 << (at % Byte.SIZE));
         Bytes.setInt(
             pages, page + CHECKED_BYTES, salted ^ Bytes.checksum(pages, page, CHECKED_BYTES));
         flipped = true;
@@ -132,14 +142,19 @@ public final class FlippedBitDrill {
     }
   }
 
+  /** One for each bucket and each entry, and two more. */
+  private static int bucketBits(byte[] pages, int page) {
+    int counts = Bytes.getInt(pages, page + 12);
+    return (counts >>> 16) + (counts & 0xFFFF) + 2;
+  }
+
   /** Where the fingerprint's low bits start, if this is a page of a run that has it, or else -1. */
   private int entryIn(byte[] page) {
     long wanted = Integer.toUnsignedLong(fingerprint);
     long lowest = Integer.toUnsignedLong(Bytes.getInt(page, 0));
     long highest = Integer.toUnsignedLong(Bytes.getInt(page, 4));
     int count = Bytes.getInt(page, 12) & 0xFFFF;
-    int buckets = Bytes.getInt(page, 12) >>> 16;
-    int lowsAt = 130 + buckets + count;
+    int lowsAt = BUCKETS_AT + bucketBits(page, 0);
     for (int width = LEAST_LOW_BITS;
         lowest <= wanted
             && wanted <= highest

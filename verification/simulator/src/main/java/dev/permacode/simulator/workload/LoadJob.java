@@ -127,8 +127,8 @@ final class LoadJob {
       files.subList(0, crew == null ? 2 : 1).forEach(_ -> streams.add(load.newStream()));
       writer.parallel(streams.size(), 2, i -> workload.feed(writer, streams.get(i), files.get(i)));
       if (Math.floorMod(id.hashCode() + input.part(), 4) == 0) {
-        prepared = true;
         var _ = load.prepare(crew == null ? Crew.NONE : crew);
+        prepared = true;
       }
       LoadResult result = load.commit(crew == null ? Crew.NONE : crew);
       saved = true;

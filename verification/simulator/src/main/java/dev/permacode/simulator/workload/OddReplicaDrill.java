@@ -22,9 +22,12 @@ import java.util.function.UnaryOperator;
  * One of three or more replicas acknowledges wrong content. The others must commit at once (R7).
  */
 public final class OddReplicaDrill implements Observer {
-  private record Turn(long attempt, long parent, long epoch) {}
+  /** A load that is prepared has one before that returns, and one after. */
+  private record Turn(long attempt, long parent, long epoch, boolean prepared) {}
 
   private final Layout layout;
+  private final LoadJob job;
+  private final Map<Long, Turn> turnsByRound = new LinkedHashMap<>();
 
   /** For each round of each turn, the nodes that have acknowledged all of their shards. */
   private final Map<Turn, Map<Long, Set<Integer>>> rounds = new LinkedHashMap<>();
@@ -34,7 +37,8 @@ public final class OddReplicaDrill implements Observer {
 
   private boolean garbled;
 
-  private OddReplicaDrill(Layout layout, long earlierAttempts) {
+  private OddReplicaDrill(Layout layout, LoadJob job, long earlierAttempts) {
+    this.job = job;
     this.layout = layout;
     this.earlierAttempts = earlierAttempts;
   }
@@ -46,21 +50,19 @@ public final class OddReplicaDrill implements Observer {
     if (layout.spec().replicas() < 3) {
       return;
     }
-    OddReplicaDrill drill = new OddReplicaDrill(layout, cluster.truth.catalog().lastAttempt());
+    LoadJob job = workload.newJob();
+    OddReplicaDrill drill = new OddReplicaDrill(layout, job, cluster.truth.catalog().lastAttempt());
     cluster.observe(drill);
     String odd = cluster.truth.catalog().topology().member(layout.holders()[0]).address().host();
     cluster.world.log("FAULT", () -> odd + " acknowledges other strings than it has");
     cluster.world.allowLoggedErrors(true);
     cluster.network.garbleRepliesOf(odd, drill::garble);
-    LoadJob job = workload.newJob();
     job.start();
     workload.checks.recovery().await(workload::unfinished);
     cluster.network.garbleRepliesOf(odd, UnaryOperator.identity());
     cluster.world.runFor(Duration.ofSeconds(1));
     cluster.world.allowLoggedErrors(false);
-    // Preparing a load takes one round of its own.
-    if (drill.rounds.values().stream().mapToLong(drill::extraRounds).sum()
-        > (job.wasPrepared() ? 1 : 0)) {
+    if (drill.rounds.values().stream().mapToLong(drill::extraRounds).sum() > 0) {
       throw new Violation("OddReplicaDrill", "one wrong replica cost a load its turn");
     }
     cluster.coverage.reachIf(drill.garbled, Case.R7_ODD_REPLICA_OUTVOTED);
@@ -93,7 +95,15 @@ public final class OddReplicaDrill implements Observer {
         && rebase.staging().attempt() > earlierAttempts
         && reply instanceof Reply.Rebased answer
         && answer.shards().size() == layout.shardsOf(answer.node()).length) {
-      Turn turn = new Turn(rebase.staging().attempt(), rebase.parent().version(), rebase.epoch());
+      Turn turn =
+          turnsByRound.computeIfAbsent(
+              rebase.rebase(),
+              _ ->
+                  new Turn(
+                      rebase.staging().attempt(),
+                      rebase.parent().version(),
+                      rebase.epoch(),
+                      job.wasPrepared()));
       rounds
           .computeIfAbsent(turn, _ -> new LinkedHashMap<>())
           .computeIfAbsent(rebase.rebase(), _ -> new HashSet<>())

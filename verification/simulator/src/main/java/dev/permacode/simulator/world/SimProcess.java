@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** One life of a program on a host. It can be paused, slowed and killed, and has its own clock. */
@@ -179,6 +180,11 @@ public final class SimProcess implements Scheduler {
   @Override
   public void execute(Runnable task) {
     soon(() -> run(new Fiber(task)));
+  }
+
+  @Override
+  public Object thread() {
+    return Objects.requireNonNullElse(world.currentFiber, this);
   }
 
   private void run(Fiber fiber) {

@@ -43,9 +43,9 @@ public interface Scheduler {
     execute(task);
   }
 
-  /** Stands for the caller's thread, and is equal to no other that is running. */
+  /** Stands for the caller's thread, for a scheduler that has several. */
   default Object thread() {
-    return Thread.currentThread();
+    return this;
   }
 
   /** Waits until the future is done, in any way, or the time is up. Returns whether it is done. */

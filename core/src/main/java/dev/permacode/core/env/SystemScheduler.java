@@ -64,6 +64,11 @@ public class SystemScheduler implements Scheduler {
   }
 
   @Override
+  public Object thread() {
+    return Thread.currentThread();
+  }
+
+  @Override
   public long nanoTime() {
     return System.nanoTime();
   }

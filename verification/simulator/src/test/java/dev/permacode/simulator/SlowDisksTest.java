@@ -156,11 +156,12 @@ class SlowDisksTest implements Observer {
               return begun;
             });
     load(fresh(60_000));
+    scene.world.runFor(Duration.ofSeconds(30));
     for (Host host : scene.cluster.hosts()) {
       host.process().kill();
       host.startIfDown();
     }
-    scene.world.runFor(Duration.ofSeconds(15));
+    scene.world.runFor(Duration.ofSeconds(90));
     scene.cluster.hosts().forEach(host -> host.drive().slowBy(20));
     long start = scene.world.nanos();
 

@@ -201,9 +201,7 @@ final class Delivery<P extends Parcel> {
     int node = trip.route.node();
     int[] holders = shardMap.layout().holdersOf(trip.parcels.get(0).shard());
     Duration timeout = shardMap.context.options().timeout();
-    if (!choice.anyHolder
-        && trip.failures < holders.length
-        && trip.watch.advancedWithin(timeout.dividedBy(2))) {
+    if (trip.failures < holders.length && trip.watch.advancedWithin(timeout.dividedBy(2))) {
       noteProgress();
     }
     return choice.isRerouted(trip.route)

@@ -17,8 +17,8 @@ final class KilledRunsTest {
     ", a eu/b --id h1 --append",
     "a --id h1 --append, b eu/c --id h2 --append",
     "a eu/b, a eu/b us/c",
-    "a eu/b us/c, a=y eu/d --revision 2",
-    "a eu/b --id h1, a=y us/c --id h1 --revision 2"
+    "a eu/b us/c, a=y eu/d us/c --revision 2",
+    "a eu/b --id h1, a=y us/c --id h1 --revision 2 --overwrite"
   })
   void atEveryStep(String earlier, String killed) {
     OverlappingRunsTest.onVirtualThread(

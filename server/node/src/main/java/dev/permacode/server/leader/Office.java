@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.DoubleAdder;
 
 /**
  * One term as leader: what its duties share. A leader that has been replaced may not know it yet;
@@ -40,6 +41,7 @@ final class Office {
   private final long term;
   private final Map<Long, Permits> turns = new ConcurrentHashMap<>();
   private final Map<Long, Entrance> entrances = new ConcurrentHashMap<>();
+  private final DoubleAdder stagingShares = new DoubleAdder();
   private final Deadline settling;
   private volatile boolean left;
 
@@ -85,7 +87,7 @@ final class Office {
   }
 
   Entrance entrance(long dictionary) {
-    return entrances.computeIfAbsent(dictionary, _ -> new Entrance(scheduler));
+    return entrances.computeIfAbsent(dictionary, _ -> new Entrance(scheduler, stagingShares));
   }
 
   /** Returns once the command has been applied. If this throws, it still may be. */

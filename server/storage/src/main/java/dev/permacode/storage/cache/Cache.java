@@ -137,7 +137,8 @@ public final class Cache {
     if (plan == null) {
       return;
     }
-    List<PageRead> reads = plan.reads(queue.bytesPerOperation(), batchPages() / 2);
+    List<PageRead> reads =
+        plan.reads(queue.bytesPerOperation(), Math.min(mostPagesInARead(), batchPages() / 2));
     // More would push each other out before they were used.
     int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
     if (!forLookups || plan.count() <= room) {
@@ -269,7 +270,7 @@ public final class Cache {
               plan.add(file, key);
             }
           });
-      read(plan.reads(queue.bytesPerOperation(), PAGES_PER_FILL), tier, Priority.UPKEEP);
+      read(plan.reads(queue.bytesPerOperation(), mostPagesInARead()), tier, Priority.UPKEEP);
     }
   }
 
@@ -281,7 +282,10 @@ public final class Cache {
     pages.prepareToGrow();
   }
 
-  /** The listener hears each time that the disk has done something for this thread's work. */
+  /**
+   * The listener hears each time that the disk ends something that this thread's work waits for, or
+   * waits behind.
+   */
   public <T> T observing(Runnable listener, Supplier<T> work) {
     return queue.observing(listener, work);
   }
@@ -294,6 +298,10 @@ public final class Cache {
   /** Rises whenever a {@link #keep} may gain something, as when a file is opened or closed. */
   public long changes() {
     return files.get();
+  }
+
+  int mostPagesInARead() {
+    return queue.mostPagesInARead();
   }
 
   void noteChange() {

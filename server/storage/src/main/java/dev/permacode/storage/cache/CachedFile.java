@@ -108,7 +108,7 @@ public final class CachedFile implements Disk.File {
     long lastWanted = keyAt(position + length - 1);
     long ahead = tier == Tier.ASKED ? cachedPagesBefore(first) : 0;
     long limit = Math.min(keyAt(size - 1), Math.max(lastWanted, first + ahead));
-    long end = endOfMissing(first, Math.min(limit + 1, first + ReadPlan.MAX_PAGES));
+    long end = endOfMissing(first, Math.min(limit + 1, first + cache.mostPagesInARead()));
     int step = (int) Math.min(length, positionOf(end) - position);
     if (unsyncedName != null) {
       // The rest of these pages may be unwritten.

@@ -6,14 +6,17 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,18 @@ final class DiskQueue {
   }
 
   private record Job(
-      Operation operation, Lane lane, Runnable listener, CompletableFuture<Boolean> done) {}
+      Operation operation, Lane lane, Wait caller, CompletableFuture<Boolean> done) {}
+
+  /** A thread's wait for a batch. It advances with each operation that is not behind them all. */
+  private static final class Wait {
+    final Runnable listener;
+    int unstarted;
+
+    Wait(Runnable listener, int operations) {
+      this.listener = listener;
+      this.unstarted = operations;
+    }
+  }
 
   private static final class Lane {
     final Queue<Iterator<Job>> batches = new ArrayDeque<>();
@@ -69,9 +83,13 @@ final class DiskQueue {
   private final int depth;
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final DiskRates rates = new DiskRates();
+  private final ReadLength length = new ReadLength();
   private final Map<Object, Runnable> listenersByThread = new ConcurrentHashMap<>();
+  private final Set<Job> atDisk = new LinkedHashSet<>();
+  private final Set<Wait> queued = new LinkedHashSet<>();
   private int running;
   private int waiting;
+  private long lastFreedNanos;
   private long reads;
   private long bytesRead;
 
@@ -96,11 +114,10 @@ final class DiskQueue {
   /** Waits for the operations, and throws what the first that failed threw. */
   void run(List<Operation> batch, Priority priority) {
     Lane lane = Objects.requireNonNull(lanes.get(priority));
-    Runnable listener = listenersByThread.getOrDefault(scheduler.thread(), () -> {});
+    Wait wait =
+        new Wait(listenersByThread.getOrDefault(scheduler.thread(), () -> {}), batch.size());
     List<Job> jobs =
-        batch.stream()
-            .map(each -> new Job(each, lane, listener, new CompletableFuture<>()))
-            .toList();
+        batch.stream().map(each -> new Job(each, lane, wait, new CompletableFuture<>())).toList();
     if (jobs.size() == 1 && startAtOnce(jobs.getFirst())) {
       perform(jobs.getFirst());
     } else if (!jobs.isEmpty()) {
@@ -157,6 +174,7 @@ final class DiskQueue {
   private synchronized void enqueue(List<Job> jobs, Lane lane) {
     lane.batches.add(jobs.iterator());
     waiting += jobs.size();
+    queued.add(jobs.getFirst().caller);
   }
 
   private void startWorkers() {
@@ -180,7 +198,7 @@ final class DiskQueue {
             () -> {
               try {
                 job.operation.work.run();
-                job.listener.run();
+                advancedBy(job).forEach(it -> it.listener.run());
                 return true;
               } finally {
                 noteEnd(job);
@@ -226,26 +244,46 @@ final class DiskQueue {
     lanes.values().forEach(lane -> lane.passedOver += lane.batches.isEmpty() ? 0 : 1);
     job.lane.passedOver = 0;
     job.lane.turnsLastTaken = job.operation.turns();
+    lastFreedNanos = running == 0 ? scheduler.nanoTime() : lastFreedNanos;
     job.lane.running++;
     running++;
+    atDisk.add(job);
+    if (--job.caller.unstarted == 0) {
+      queued.remove(job.caller);
+    }
+  }
+
+  private synchronized List<Wait> advancedBy(Job job) {
+    return Stream.concat(
+            queued.stream(), atDisk.stream().dropWhile(it -> !it.equals(job)).map(Job::caller))
+        .distinct()
+        .toList();
   }
 
   private synchronized void noteEnd(Job job) {
     // Reads that wait only because they give way leave the disk below its limits.
     boolean atALimit = waiting > 0 && running >= Math.min(depth, BACKGROUND_DEPTH);
+    atDisk.remove(job);
     job.lane.running--;
     job.lane.ended++;
     running--;
+    long now = scheduler.nanoTime();
     if (job.operation.bytesRead > 0) {
       reads++;
       bytesRead += job.operation.bytesRead;
-      rates.noteRead(job.operation.bytesRead, scheduler.nanoTime(), atALimit);
+      rates.noteRead(job.operation.bytesRead, now, atALimit);
+      length.noteRead(job.operation.bytesRead, now - lastFreedNanos);
     }
+    lastFreedNanos = now;
   }
 
   /** See {@link DiskRates#bytesPerOperation}. */
   synchronized int bytesPerOperation() {
     return rates.bytesPerOperation();
+  }
+
+  synchronized int mostPagesInARead() {
+    return length.mostPages();
   }
 
   synchronized long reads() {

@@ -78,7 +78,7 @@ attempts reuse the number before every node is heard. The writers' memory and th
 
 ## Rarer cases for operators
 
-- A cluster with no witness adopts a named one at once, and from then on takes loads only with that very one. A leader that alone can't read it hands over after 25 s.
+- A cluster with no witness adopts a named one at once, and from then on takes loads only with that very one. A leader that alone can't use it hands over after 25 s.
 - While the witness is down, "latest" is the newest version that it has. If a write to it has failed, or the leader changes, "latest" waits.
 - A new leader asks every node before it commits or says what is latest, and after a full restart waits up to 5 s for them. With no witness, a node that knows better may be heard only after a load, which is then lost.
 - Under an old catalog a node keeps a shard that is placed elsewhere until a holder has fetched it. If none can, `status` names the files to copy.

@@ -26,7 +26,4 @@ of nulls is cut to a digest.
 - Counting every `SetRule` would have made voters differ after an upgrade: one replays old alters from its log, and another finds them in a snapshot that has no count. So the command says whether it counts.
 - Nodes hear the stopped dictionary's new alters as soon as another dictionary is open. The second of those outnumbered the lost rule, and took its place. So only milestones that the log lacks are evidence.
   `LostRuleTest.altersThatBringBackOnlyPartOfItAreNotEnough` has the story.
-
-## What is left
-
-If a node that alone remembers a lost rule stays away until the dictionary has had more alters than were lost, it is taken for old news.
+- The number alone was not enough, since [each history counts its own alters](bugs/alters-hide-another-historys-rule.md).

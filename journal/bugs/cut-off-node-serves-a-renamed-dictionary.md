@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code: The limit is checked against the name in the node's own topology, which has no lease.
 
-**Fix:** In part. A client now [confirms a name with the leader](cut-off-voter-gives-the-old-name.md), so the command is refused. The node's own check is unchanged, so by the code a client that reaches only that node, or has kept the dictionary open, still decodes.
+**Fix:** A client now [confirms a name with the leader](cut-off-voter-gives-the-old-name.md), so the command is refused. A node that hears no leader reads the witness, and refuses such credentials for a dictionary that it shows as renamed or dropped. [One that hears neither](node-that-hears-nothing.md) can't know.
 
 **Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/cut-off-node-serves-a-renamed-dictionary.sh).

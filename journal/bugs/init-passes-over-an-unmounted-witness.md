@@ -6,8 +6,8 @@
 
 **Cause.** A missing folder lists as empty.
 
-**Fix.** A named witness's folder must exist, or `init` asks for `--confirm`. An empty mount point still passes, so name a folder below it.
+**Fix.** A named witness's folder must exist, or `init` asks for `--confirm`. So it does on a mount point that `/etc/fstab` has and the kernel lacks. Any other empty folder [looks new](nothing-remembers-the-lost-codes.md), so name one below the mount point.
 
-**Test.** `WitnessOptionTest.initIsRefusedWhileANamedOnesFolderIsNotThere`.
+**Test.** `WitnessOptionTest.initIsRefusedWhileANamedOnesFolderIsNotThere`, `MountTableTest`.
 
 **Cost.** The folder must be made before `init`.

@@ -6,8 +6,8 @@
 
 **Cause.** The other voters then reported that the witness lacked a version, and any trouble of theirs barred the hand-over.
 
-**Fix.** That trouble no longer counts, and its words name both causes.
+**Fix.** That trouble no longer counts, and its words name both causes. A leader whose writes fail says so in its pulse, and every voter then tries one of its own. So it hands over if only its own fail.
 
-**Test.** `UnwitnessedVersionTest.aLeaderThatAloneCannotWriteACommittedVersionHandsOver`.
+**Test.** `UnwitnessedVersionTest.aLeaderThatAloneCannotWriteACommittedVersionHandsOver`, and the two that follow it.
 
-**Cost.** None. A leader that can read the witness and not write to it still keeps the lead.
+**Cost.** A write a second from each voter, while the leader can't.

@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code: Admissions.isUnchanged takes any Join without an id for a new machine, and a node stores nothing of itself before it joins.
 
-**Fix:** None yet.
+**Fix:** An empty folder draws a ticket and stores it before it joins. The member keeps the ticket, and only another ends a drain. It needs format level 5.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/new-nodes-drain-is-undone.sh), and expects the fault.
+**Test:** `NewNodesDrainTest`.

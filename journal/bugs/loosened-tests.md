@@ -79,3 +79,6 @@ Seed 686 failed `DurableOnAMajority` at 0b7ea64d, by the check's mistake. Shard 
 deleted its old copy, once both 1 and 4 had proved theirs and 1 had read it from its disk. The check still asked for holder 2, of which the restored cluster had never heard. It now goes by the layout of the snapshots. No seed's run changes.
 Another reader (a model) approved that as strict, by reading only. `DeletesOnlyTheNeedless` goes by the same layout, and so excuses holders that only the lost one had. The reader also saw older gaps: that check skips holders
 that only the restored layout has, no `Place` is checked after a loss, and `AmnesiaDrill` could raise the same false alarm.
+
+Two older narrowings are undone. `AlterDrill` had run only with no witness (001ae8f1). It now runs with one too, and requires a stop after a confirmed `alter` is lost.
+Seeds with several dictionaries had skipped the drills and the check of freed space (41aeb960). They now run them all, which found [a leak](dropped-dictionarys-file-stays-open.md).

@@ -33,9 +33,7 @@ From independent testers (models) and from reading. None has a script with a con
 
 - A witness whose every round takes over 1.5 s may block `create` and `resume`.
 - Going back to 0.4.0, altering, and upgrading again may report a lost rule that is not lost.
-- A voter that was given up, and never restarted, answers pinned reads from behind a cut.
 - A `create` that is retried into a restored catalog can exit with 1.
-- A late node's lost rule is ignored once the dictionary has had more alters than were lost. That needs `--witness none`, since a witness tells before any `alter`.
 - `forget` of a deleted partition that was its own `--out` records nothing, so a retry brings it back. A run at revision 1 into a new subfolder of a restated folder is accepted. Each was seen once.
 - On AWS, the later of two overlapping runs of `bitmap` or `export` may [lose its file](../s3.md) to the other's upload. Our readers refuse that file, and other programs would not.
 - `restore --version` and then `resume --after` may retire codes that the rule lists as strays, so that `encode` fails.

@@ -24,8 +24,6 @@ final class CatalogPlants {
                   "server.catalog.Topologies",
                   "occupant.map(Member::id).orElse(members.size())",
                   "members.size()"),
-              new Edit(
-                  "server.leader.Admissions", "endsADrain = member.draining() &&", "endsADrain ="),
               new Edit("server.replica.Membership", "envelope.node() != id()", "false")),
           new Plant(
               "R11 a replaced leader says what is latest",

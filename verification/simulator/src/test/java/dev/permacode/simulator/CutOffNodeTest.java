@@ -2,6 +2,7 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
@@ -62,5 +63,13 @@ class CutOffNodeTest extends OperatedCluster {
 
     KnownIssue.expectFailure(
         "node-that-hears-nothing", () -> assertThat(first).isCompletedExceptionally());
+  }
+
+  @Test
+  void itsAdviceWarnsAgainstGivingUpVotersThatRun() {
+    swapNamesBehindTheCut();
+
+    assertThat(scene.new Client(stale.address()).call(Permacode::status).problems())
+        .anyMatch(it -> it.contains("overloaded or cut off"));
   }
 }

@@ -15,6 +15,7 @@ import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
 import java.io.File;
 import java.util.List;
 import java.util.Map;
@@ -107,11 +108,25 @@ class HoldsAndStopsTest extends OperatedCluster {
     cluster.witness.files().putAll(earlier);
     cluster.witness.setHealth(SimWitness.Health.HANGING);
     failure(Kind.UNAVAILABLE, it -> it.resume(IDS, 1));
+    scene.world.runFor(A_WHILE);
     cluster.witness.setHealth(SimWitness.Health.SOUND);
     scene.world.runFor(A_WHILE);
     cluster.witness.files().putAll(later);
 
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
+  }
+
+  @Test
+  void oneThatALostRuleRefusesHasGivenThemUp() throws Exception {
+    leaveAloneAVoterThatMisses(
+        () -> call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5))));
+    Throwable refusal =
+        scene.finish(scene.new Client().start(it -> it.resume(IDS, 0))).exceptionNow();
+    assertThat(refusal).hasMessageContaining("--max-new 5");
+
+    KnownIssue.expectFailure(
+        "resume-refused-by-the-witness-shuts-voters-out",
+        () -> assertThat(cluster.leader()).isEmpty());
   }
 
   private void leaveAloneAVoterThatMisses(Runnable change) {

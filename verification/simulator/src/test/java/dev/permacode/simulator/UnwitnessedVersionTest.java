@@ -10,6 +10,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -74,15 +75,31 @@ class UnwitnessedVersionTest extends OperatedCluster {
     assertThat(scene.finish(base)).isCompletedWithValue(2L);
   }
 
-  @Test
-  void aWriteThatLandsAfterAnotherHistoryWasConfirmedStopsNothing() {
-    List<Drive.Image> old = scene.copyDisks();
-    Map<String, byte[]> before = new TreeMap<>(witness.files());
+  private void losePowerAsAWriteLands() {
     CompletableFuture<Long> banana = scene.new Client().start(it -> load(it, IDS, "banana"));
     int writes = witness.writes();
     assertThat(scene.world.runUntil(() -> witness.writes() > writes, Scene.LIMIT)).isTrue();
     cluster.hosts().forEach(Host::losePower);
     assertThat(scene.finish(banana)).isCompletedExceptionally();
+  }
+
+  @Test
+  void aWriteThatNobodyWasToldOfStopsTheFoldersFromBeforeIt() throws Exception {
+    List<Drive.Image> old = scene.copyDisks();
+    losePowerAsAWriteLands();
+    restore(old);
+    State state = stateOf(IDS);
+
+    KnownIssue.expectFailure(
+        "late-witness-write-stops-a-dictionary-for-good",
+        () -> assertThat(state).isEqualTo(State.OPEN));
+  }
+
+  @Test
+  void aWriteThatLandsAfterAnotherHistoryWasConfirmedStopsNothing() {
+    List<Drive.Image> old = scene.copyDisks();
+    Map<String, byte[]> before = new TreeMap<>(witness.files());
+    losePowerAsAWriteLands();
     Map<String, byte[]> late = new TreeMap<>(witness.files());
     late.keySet().removeAll(before.keySet());
     witness.files().keySet().removeAll(late.keySet());

@@ -4,8 +4,11 @@
 
 **How it showed:** A dictionary of user names holds Margarethe_Oberholzer7, which has nothing in common with any other value. After `erase` has said "gone", all of it but the last digit is still in plain text in every voter's catalog/, and goes into every later backup.
 
-**Cause,** from reading the code: The scan for spellings keeps the text before a value's number (TextSpellings, 227), and likewise an address's domain (:117). Command.Commit and RuleLog store those for good, and an erasure doesn't touch them.
+**Cause:** The scan for spellings keeps the text before a value's number (TextSpellings, 227), and likewise an address's domain (:117). Command.Commit and RuleLog store those for good, and an erasure doesn't touch them.
 
-**Fix:** None yet. To try: keep keyed digests of spellings.
+**Fix:** From format 5 on, the catalog keeps a digest of such a text in lower case, and which of its characters were capitals (`SealedText`). Rivals compare as before, and a message gets the text from the input's own value.
+The plan was a keyed digest, but the seed lies in the same files, so a key would hide nothing. `upgrade` seals what is there, and each voter then replaces its log by a snapshot.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/erased-name-stays-in-the-catalog.sh), and expects the fault.
+**Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/erased-name-stays-in-the-catalog.sh). `StoredClusterTest` covers the upgrade.
+
+**Cost:** Once the cluster is upgraded, a client of 0.5.0 that encodes a prefix or domain in a second case gets misses instead of a refusal. Its loads are still refused.

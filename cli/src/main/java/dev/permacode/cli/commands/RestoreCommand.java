@@ -41,6 +41,12 @@ final class RestoreCommand extends DictionaryCommand {
       description = "Only read and check the whole backup. It needs no cluster.")
   boolean checkOnly;
 
+  @Option(
+      names = "--erase-again",
+      description =
+          "Restore though the backup is older than an erasure. You must then repeat that.")
+  boolean eraseAgain;
+
   @Mixin final WorkersOption onWorkers = new WorkersOption();
 
   @Override
@@ -92,6 +98,7 @@ final class RestoreCommand extends DictionaryCommand {
               backup,
               name,
               copies,
+              eraseAgain,
               workers != null ? workers : LocalCarrier.of(backup.location()),
               (count, total) -> progress.show("Restoring", count, total));
     }

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Version;
 import dev.permacode.pipeline.support.UsageException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,13 +45,18 @@ final class ResumeCommand extends ClientCommand {
           "With DICT: give up a lost 'alter' too, and go on under the rule that survives.")
   boolean oldRule;
 
+  @Option(
+      names = "--erase-again",
+      description = "With DICT: go on though an erasure is lost. You must then repeat it.")
+  boolean eraseAgain;
+
   record Report(String dictionary, long version, long retired, long size, boolean held) {}
 
   @Override
   void checkUsage() {
     UsageException.check(
         nothingLost
-            ? name == null && after == null && !oldRule
+            ? name == null && after == null && !oldRule && !eraseAgain
             : name != null && (after != null || !oldRule),
         "Give DICT alone after an import or a restore. After lost history give DICT and --after CODE, or else only --nothing-lost.");
   }
@@ -63,14 +69,21 @@ final class ResumeCommand extends ClientCommand {
       Version version =
           cluster.firstAnswer(
               () ->
-                  oldRule
-                      ? permacode.resumeUnderOldRule(dictionary, code)
-                      : permacode.resume(dictionary, code));
+                  eraseAgain
+                      ? permacode.resumeToEraseAgain(dictionary, OptionalLong.of(code), oldRule)
+                      : oldRule
+                          ? permacode.resumeUnderOldRule(dictionary, code)
+                          : permacode.resume(dictionary, code));
       Report report = report(dictionary, version, stillHeld(permacode));
       printer.print(report, describe(report));
     } else if (name != null) {
       String dictionary = name;
-      Version newest = cluster.firstAnswer(() -> permacode.resume(dictionary));
+      Version newest =
+          cluster.firstAnswer(
+              () ->
+                  eraseAgain
+                      ? permacode.resumeToEraseAgain(dictionary, OptionalLong.empty(), false)
+                      : permacode.resume(dictionary));
       printer.print(
           report(dictionary, newest, List.of()),
           "%s takes loads, and new codes start above %d.".formatted(dictionary, newest.size()));

@@ -237,6 +237,15 @@ final class StoredClusterTest {
     }
   }
 
+  /** A spelling's style is followed by its text's tag and length. A sealed text starts with @. */
+  private static boolean hasAPrefixInPlainText(TestCluster cluster) throws Exception {
+    return Cli.in(cluster.folder())
+            .launchedBy("bash", "-c", "LC_ALL=C grep -aqs 'PREFIX\".[^@]' node-*/catalog/*")
+            .run()
+            .status()
+        == 0;
+  }
+
   @Test
   void itsWitnessHoldsAndErasuresOutlastAnUpgradeAndARestart() throws Exception {
     StoredCluster stored = StoredCluster.ofFormat("4-0.5.0");
@@ -249,7 +258,9 @@ final class StoredClusterTest {
           .hasSize(9);
       start(stored, cluster);
       Cli cli = cliOf(cluster);
+      assertThat(hasAPrefixInPlainText(cluster)).isTrue();
       assertThat(cli.run("upgrade").succeeded().out()).contains("level " + FormatLevel.newest());
+      Cli.waitUntil(() -> !hasAPrefixInPlainText(cluster));
       cluster.stop().succeeded();
       cluster.start().succeeded();
 

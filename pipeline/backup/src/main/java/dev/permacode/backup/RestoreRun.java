@@ -66,7 +66,7 @@ public final class RestoreRun {
   public static Summary restore(
       Permacode cluster, Backup backup, String name, int replicas, Watcher watcher) {
     Carrier.Maker here = LocalCarrier.of(backup.location());
-    return restore(cluster, backup, name, replicas, here, watcher);
+    return restore(cluster, backup, name, replicas, false, here, watcher);
   }
 
   public static Summary restore(
@@ -74,6 +74,7 @@ public final class RestoreRun {
       Backup backup,
       String name,
       int replicas,
+      boolean eraseAgain,
       Carrier.Maker carrier,
       Watcher watcher) {
     ClientContext context = cluster.context();
@@ -81,7 +82,8 @@ public final class RestoreRun {
         (context.scheduler().randomLong() & ~ERASURE_BITS) | (backup.laterErasures & ERASURE_BITS);
     DictionarySpec spec = backup.spec.restoredAs(id, name, replicas);
     byte[] rules = backup.rules.frame();
-    Topology topology = context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules));
+    Topology topology =
+        context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules, eraseAgain));
     ShardMap shardMap = new ShardMap(context, topology);
     if (backup.laterErasures != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
       throw new PermacodeException(

@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
  *
  * @param number as in a {@link StoredAlteredRule}
  * @param mostlyKnownLoads as in the last commit's {@link Command.Commit.Values}
+ * @param erasedMillis when its values were last erased, as far as format 5 has recorded; or 0
  * @param restored the rule that its backup had, from a restore until its loads are let in
  * @param earlier digests of the options that went with the numbers just before, oldest first
  */
@@ -23,6 +24,7 @@ public record RuleRecord(
     @Tag(4) long surveyed,
     @Tag(5) long number,
     @Tag(6) long mostlyKnownLoads,
+    @Tag(value = 400, since = 5) long erasedMillis,
     @Tag(600) Optional<StoredAlteredRule> restored,
     @Tag(value = 601, since = 5) long[] earlier) {
 
@@ -36,8 +38,14 @@ public record RuleRecord(
         surveyed,
         number,
         mostlyKnownLoads,
+        erasedMillis,
         restored,
         earlier);
+  }
+
+  public RuleRecord withErasedMillis(long value) {
+    return new RuleRecord(
+        terms, revision, spellings, surveyed, number, mostlyKnownLoads, value, restored, earlier);
   }
 
   /** A rule, and the version after which it came into force. */

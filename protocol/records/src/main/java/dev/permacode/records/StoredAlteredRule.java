@@ -11,6 +11,10 @@ public record StoredAlteredRule(
   }
 
   public AlteredRule toAlteredRule() {
-    return new AlteredRule(dictionary, number, options);
+    return toAlteredRule(0);
+  }
+
+  AlteredRule toAlteredRule(long erasedMillis) {
+    return new AlteredRule(dictionary, number, options, erasedMillis);
   }
 }

@@ -11,7 +11,8 @@ public record StoredDropped(
     @Tag(4) long highestCode,
     @Tag(5) boolean wasStopped,
     @Tag(6) StoredAlteredRule rule,
-    @Tag(value = 7, since = 5) boolean wasFreshRestore) {
+    @Tag(value = 7, since = 5) boolean wasFreshRestore,
+    @Tag(value = 400, since = 5) long erasedMillis) {
   static StoredDropped of(Dropped it) {
     return new StoredDropped(
         it.dictionary(),
@@ -20,11 +21,18 @@ public record StoredDropped(
         it.highestCode(),
         it.wasStopped(),
         StoredAlteredRule.of(it.rule()),
-        it.wasFreshRestore());
+        it.wasFreshRestore(),
+        it.rule().erasedMillis());
   }
 
   Dropped toDropped() {
     return new Dropped(
-        dictionary, origin, name, highestCode, wasStopped, rule.toAlteredRule(), wasFreshRestore);
+        dictionary,
+        origin,
+        name,
+        highestCode,
+        wasStopped,
+        rule.toAlteredRule(erasedMillis),
+        wasFreshRestore);
   }
 }

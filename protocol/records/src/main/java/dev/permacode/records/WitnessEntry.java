@@ -37,6 +37,8 @@ public record WitnessEntry(
    * @param isDropped whether this is only kept for a catalog from before that, or a restore
    * @param isHeld whether its loads were held. Only a later version ends that.
    * @param isFreshRestore whether it came from a backup, and has not been resumed since
+   * @param lastErasure the newest version that erased values, or 0
+   * @param erasedMillis as in a {@link RuleRecord}
    */
   public record Reached(
       @Tag(1) long dictionary,
@@ -49,7 +51,9 @@ public record WitnessEntry(
       @Tag(8) int renames,
       @Tag(9) boolean isDropped,
       @Tag(Tag.SKIPPABLE) boolean isHeld,
-      @Tag(Tag.SKIPPABLE + 1) boolean isFreshRestore) {
+      @Tag(Tag.SKIPPABLE + 1) boolean isFreshRestore,
+      @Tag(Tag.SKIPPABLE + 2) long lastErasure,
+      @Tag(Tag.SKIPPABLE + 3) long erasedMillis) {
     public Reached asDropped() {
       return new Reached(
           dictionary,
@@ -62,7 +66,9 @@ public record WitnessEntry(
           renames,
           true,
           isHeld,
-          isFreshRestore);
+          isFreshRestore,
+          lastErasure,
+          erasedMillis);
     }
 
     public Reached withRenames(int count) {
@@ -77,7 +83,9 @@ public record WitnessEntry(
           count,
           isDropped,
           isHeld,
-          isFreshRestore);
+          isFreshRestore,
+          lastErasure,
+          erasedMillis);
     }
 
     /** Whether another system may still be giving codes under its name. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
@@ -69,7 +70,10 @@ class BackupFolderTest extends ScriptedCluster {
   private long sizeRestoredAfterAPowerCut() {
     call(it -> it.drop(IDS));
     Backup backup = Backup.open(new MemoryLocation(durable, ""), OptionalLong.empty());
-    return call(it -> RestoreRun.restore(it, backup, IDS, 3, Watcher.NONE)).size();
+    return call(it ->
+            RestoreRun.restore(
+                it, backup, IDS, 3, true, LocalCarrier.of(backup.location()), Watcher.NONE))
+        .size();
   }
 
   private static long eraseTheFirst(Permacode client) {

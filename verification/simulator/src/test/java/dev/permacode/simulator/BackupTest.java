@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
@@ -402,7 +403,11 @@ class BackupTest extends ScriptedCluster {
         (_, _) -> {
           throw PermacodeException.unavailable("It was killed.");
         };
-    failure(Kind.UNAVAILABLE, it -> RestoreRun.restore(it, backup, IDS, 3, dying));
+    failure(
+        Kind.UNAVAILABLE,
+        it ->
+            RestoreRun.restore(
+                it, backup, IDS, 3, true, LocalCarrier.of(backup.location()), dying));
   }
 
   @Test

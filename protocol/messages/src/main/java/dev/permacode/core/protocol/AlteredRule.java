@@ -8,5 +8,10 @@ import dev.permacode.core.wire.Tag;
  *
  * @param number rises with every alter, and passes that of any rule which was given up
  * @param options those of {@code alter} that give the rule. Rules that are set alike have the same.
+ * @param erasedMillis when its values were last erased, as far as format 5 has recorded; or 0
  */
-public record AlteredRule(@Tag(1) long dictionary, @Tag(2) long number, @Tag(3) String options) {}
+public record AlteredRule(
+    @Tag(1) long dictionary,
+    @Tag(2) long number,
+    @Tag(3) String options,
+    @Tag(Tag.SKIPPABLE) long erasedMillis) {}

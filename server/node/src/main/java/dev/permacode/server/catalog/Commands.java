@@ -154,7 +154,13 @@ final class Commands {
     AlteredRule own = catalog.alteredRule(id);
     return catalog
         .lostRule(id)
-        .map(lost -> new AlteredRule(id, Math.max(lost.number(), own.number() + 1), lost.options()))
+        .map(
+            lost ->
+                new AlteredRule(
+                    id,
+                    Math.max(lost.number(), own.number() + 1),
+                    lost.options(),
+                    Math.max(lost.erasedMillis(), own.erasedMillis())))
         .orElse(own);
   }
 

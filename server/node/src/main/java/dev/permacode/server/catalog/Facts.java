@@ -175,11 +175,7 @@ public final class Facts {
         previous = version;
       }
     }
-    return new Reply.Located(spreads, lastErasure(request.dictionary()));
-  }
-
-  private long lastErasure(long dictionary) {
-    return catalog.read(dictionary, log -> log.erasures.isEmpty() ? 0 : log.erasures.last());
+    return new Reply.Located(spreads, catalog.lastErasure(request.dictionary()));
   }
 
   public Reply.Changes history(CatalogRequest.History request) {
@@ -196,7 +192,7 @@ public final class Facts {
     return new Reply.Changes(
         changes,
         changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()),
-        lastErasure(request.dictionary()));
+        catalog.lastErasure(request.dictionary()));
   }
 
   public Reply.Erased erased(CatalogRequest.ListErased request) {
@@ -226,6 +222,10 @@ public final class Facts {
     RuleRecord rules = catalog.read(request.dictionary(), log -> log.rules.saved());
     if (!catalog.knows(request.dictionary(), request.through())) {
       throw request.through().notInThisHistory();
+    }
+    if (catalog.lastErasure(request.dictionary()) > request.through().version()) {
+      // The backup will lack that one.
+      rules = rules.withErasedMillis(Math.max(0, rules.erasedMillis() - 1));
     }
     List<byte[]> frames = new ArrayList<>();
     int bytes = 0;

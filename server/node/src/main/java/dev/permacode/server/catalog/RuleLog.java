@@ -29,6 +29,7 @@ final class RuleLog {
   private Spellings spellings = Spellings.NONE;
   private long surveyed;
   long mostlyKnownLoads;
+  private long erasedMillis;
   Optional<StoredAlteredRule> restored = Optional.empty();
 
   RuleState now() {
@@ -46,7 +47,7 @@ final class RuleLog {
   }
 
   AlteredRule altered(long dictionary) {
-    return new AlteredRule(dictionary, number, options);
+    return new AlteredRule(dictionary, number, options, erasedMillis);
   }
 
   /** Makes the present rule newer than any with this number. */
@@ -105,6 +106,11 @@ final class RuleLog {
     }
   }
 
+  /** It rises with each erasure, whatever the clocks do. */
+  void noteErasure(long millis) {
+    erasedMillis = Math.max(erasedMillis + 1, millis);
+  }
+
   void sealSpellings() {
     spellings = spellings.sealed();
   }
@@ -119,6 +125,7 @@ final class RuleLog {
         surveyed,
         number,
         mostlyKnownLoads,
+        erasedMillis,
         restored,
         earlier);
   }
@@ -145,6 +152,7 @@ final class RuleLog {
     number = saved.number();
     restored = saved.restored();
     earlier = saved.earlier();
+    erasedMillis = saved.erasedMillis();
     mostlyKnownLoads = saved.mostlyKnownLoads();
     survey(0, saved.surveyed(), saved.spellings());
   }

@@ -163,6 +163,10 @@ final class VersionLog {
   void erase(Command.Erase word) {
     if (find(word.places().loadId()).isEmpty()) {
       append(VersionRecord.erase(head(), word, ownEra(word.era())));
+      // Which is so from format 5 on.
+      if (word.sparesStrays()) {
+        rules.noteErasure(word.timeMillis());
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostErasures;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -58,7 +59,7 @@ final class Restores {
     return target.or(() -> earlier.map(catalog::head)).equals(Optional.of(request.target()));
   }
 
-  Command begin(CatalogRequest.BeginRestore request, Layout layout) {
+  Command begin(CatalogRequest.BeginRestore request, Layout layout, long newestErasure) {
     for (Layout other : catalog.topology().layouts()) {
       if (other.spec().origin() == layout.spec().origin()
           && other.spec().id() != layout.spec().id()) {
@@ -76,7 +77,7 @@ final class Restores {
     return new Command.BeginRestore(
         new Command.Create(layout),
         StoredHead.of(request.target()),
-        rules.withSpellings(catalog::toStore));
+        LostErasures.rulesToRestore(request, rules, newestErasure).withSpellings(catalog::toStore));
   }
 
   Reply.Restoring proceed(CatalogRequest.ContinueRestore request) {

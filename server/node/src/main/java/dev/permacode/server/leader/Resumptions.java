@@ -17,6 +17,7 @@ import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredPosition;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostErasures;
 import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -60,7 +61,8 @@ final class Resumptions {
       CatalogRequest.Resume request,
       boolean witnessIsMissing,
       Incarnations elsewhere,
-      List<AlteredRule> witnessed) {
+      List<AlteredRule> witnessed,
+      long newestErasure) {
     if (witnessIsMissing) {
       LostHistory.requireRightToGiveUp("the missing witness", request);
     }
@@ -99,6 +101,7 @@ final class Resumptions {
       if (!lostRules.isEmpty() && !request.oldRule()) {
         throw LostHistory.ruleRefusal(request.name(), lostRules, catalog.alteredRule(dictionary));
       }
+      LostErasures.requireWord(request, catalog.alteredRule(dictionary), newestErasure);
       requireEveryShard(layout, before.head());
       long token =
           Digests.fold(

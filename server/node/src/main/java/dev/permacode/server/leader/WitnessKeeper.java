@@ -8,9 +8,11 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Command;
+import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.records.WitnessedVersion;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostErasures;
 import dev.permacode.server.catalog.LostHistory;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Standing;
@@ -18,6 +20,7 @@ import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -359,6 +362,18 @@ final class WitnessKeeper {
       }
     }
     return all;
+  }
+
+  /** As in {@link LostErasures#newest}. Other clusters count for a restore, until it is resumed. */
+  long newestErasure(DictionarySpec spec, boolean isFreshRestore) {
+    List<WitnessEntry.Reached> witnessed = new ArrayList<>(round.carried());
+    WitnessFiles files = witness.files().orElse(null);
+    if (files != null && isFreshRestore) {
+      files
+          .ofStrangers(office.consensus.identity(), witness.originOf(catalog))
+          .forEach(each -> witnessed.addAll(each.reached()));
+    }
+    return LostErasures.newest(spec, witnessed, catalog.topology().dropped());
   }
 
   /** By the last check. */

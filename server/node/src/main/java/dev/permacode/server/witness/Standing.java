@@ -65,7 +65,9 @@ public final class Standing {
         layout.spec().formerNames().size(),
         false,
         catalog.mayUseFormat(5) && catalog.hold(id).isPresent(),
-        catalog.mayUseFormat(5) && catalog.restoredRule(id).isPresent());
+        catalog.mayUseFormat(5) && catalog.restoredRule(id).isPresent(),
+        catalog.mayUseFormat(5) ? catalog.lastErasure(id) : 0,
+        catalog.alteredRule(id).erasedMillis());
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostErasures;
 import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.List;
@@ -141,6 +142,8 @@ public final class WitnessWatch {
       throw PermacodeException.invalid(fork.advice());
     }
     LostHistory.requireAbove(standing.highestLostCode(spec, records), word.name(), word.after());
+    LostErasures.requireWord(
+        word, catalog.alteredRule(spec.id()), LostErasures.newest(spec, records, List.of()));
   }
 
   /** A retry takes up the reading that its first try left, so a slow store gets its time. */

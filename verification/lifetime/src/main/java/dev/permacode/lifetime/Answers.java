@@ -65,4 +65,8 @@ final class Answers {
   synchronized boolean mayBeErased(String value) {
     return mayBeErased.contains(value);
   }
+
+  synchronized Set<String> mayBeErased() {
+    return Set.copyOf(mayBeErased);
+  }
 }

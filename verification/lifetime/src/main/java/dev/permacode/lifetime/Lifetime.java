@@ -2,6 +2,7 @@ package dev.permacode.lifetime;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.Assigned;
@@ -58,6 +59,8 @@ public final class Lifetime {
   private String original = "";
   private String standIn = "";
   private Set<String> erasedBeforeBackup = Set.of();
+  private Set<String> mayBeErasedInBackup = Set.of();
+  private boolean mustEraseAgain;
   private Map<String, Long> imported = Map.of();
 
   /** Each of its dictionaries has a name that starts with this one. */
@@ -187,11 +190,33 @@ public final class Lifetime {
     Set<String> erased = answers(original).erased();
     BackupRun.backUp(client, name, backup, Watcher.NONE);
     erasedBeforeBackup = erased;
+    mayBeErasedInBackup = answers(original).mayBeErased();
   }
 
   private void restore(Permacode client) {
     Backup newest = Backup.open(backup, OptionalLong.empty());
-    RestoreRun.restore(client, newest, name + "-restored", options.replicas(), Watcher.NONE);
+    try {
+      RestoreRun.restore(
+          client,
+          newest,
+          name + "-restored",
+          options.replicas(),
+          mustEraseAgain,
+          LocalCarrier.of(backup),
+          Watcher.NONE);
+    } catch (PermacodeException refusal) {
+      if (mustEraseAgain
+          || !refusal.getMessage().contains("--erase-again")
+          || answers(original).mayBeErased().isEmpty()) {
+        throw refusal;
+      }
+      mustEraseAgain = true;
+      restore(client);
+    }
+    judge.expect(
+        "no restore undoes an erasure unasked",
+        mustEraseAgain || mayBeErasedInBackup.containsAll(answers(original).erased()),
+        name);
   }
 
   /** The import is refused if a pair that the backup had has changed. */

@@ -66,7 +66,7 @@ final class Eraser {
     Strings value = Strings.of(List.of(name + 7));
     stages.addAll(
         List.of(
-            () -> library.open(subject).load(name, value),
+            () -> library.open(subject).load(value),
             this::backUp,
             () ->
                 recorder.expect(

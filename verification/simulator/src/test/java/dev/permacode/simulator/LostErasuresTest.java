@@ -8,11 +8,17 @@ import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
+import dev.permacode.testkit.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,5 +91,39 @@ class LostErasuresTest extends OperatedCluster {
     load(IDS, "dee");
     restore(resumed);
     call(it -> it.resume(IDS, 4));
+  }
+
+  private CompletableFuture<Strings> decodeAtAVoterThatMissedTheErasure() {
+    Host stale = scene.host(0);
+    List<Host> others = cluster.hosts().subList(1, 3);
+    for (Host other : others) {
+      cluster.network.cut(stale.name(), other.name());
+      cluster.network.cut(other.name(), stale.name());
+    }
+    Cluster.CLIENT_HOSTS.forEach(client -> cluster.network.cut(client, stale.name()));
+    scene.world.runFor(A_WHILE);
+    erase("ann");
+    for (String client : Cluster.CLIENT_HOSTS) {
+      cluster.network.mend(client, stale.name());
+      others.forEach(other -> cluster.network.cut(client, other.name()));
+    }
+    return scene.finish(
+        scene.new Client(stale.address())
+            .start(it -> it.dictionary(IDS).at(1).decode(new Codes(new long[] {1}))));
+  }
+
+  @Test
+  void theWitnessTellsAVoterThatIsCutOffWithItsReader() {
+    scene.world.runFor(A_WHILE);
+    assertThat(decodeAtAVoterThatMissedTheErasure()).isCompletedExceptionally();
+  }
+
+  @Test
+  void withoutTheWitnessNeitherCanKnow() throws Exception {
+    scene.world.runFor(A_WHILE);
+    cluster.witness.unmountOn(scene.host(0));
+    CompletableFuture<Strings> decoded = decodeAtAVoterThatMissedTheErasure();
+    KnownIssue.expectFailure(
+        "node-that-hears-nothing", () -> assertThat(decoded).isCompletedExceptionally());
   }
 }

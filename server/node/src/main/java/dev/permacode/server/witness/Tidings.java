@@ -58,6 +58,16 @@ public final class Tidings {
         .anyMatch(it -> it.isDropped() || it.renames() > spec.formerNames().size());
   }
 
+  /** The version of the newest that they tell of, or 0. */
+  public long lastErasure(long dictionary) {
+    return entries.stream()
+        .flatMap(entry -> entry.dictionaries().stream())
+        .filter(it -> it.dictionary() == dictionary)
+        .mapToLong(Reached::lastErasure)
+        .max()
+        .orElse(0);
+  }
+
   public String nameOf(DictionarySpec spec) {
     if (hasLostItsName(spec)) {
       throw PermacodeException.unavailable(

@@ -2,7 +2,7 @@
 
 **Found by** independent testers (models). It is what remains of [the old name](cut-off-voter-gives-the-old-name.md), [the credential's limit](cut-off-node-serves-a-renamed-dictionary.md) and [the abandoned history](given-up-voter-answers-from-behind-a-cut.md).
 
-**How it shows.** A node is cut off from the leader and from the witness, and so is its reader from every current voter. It gives a name's former dictionary or a version that was given up, and judges a credential by the old name.
+**How it shows.** A node is cut off from the leader and from the witness, and so is its reader from every current voter. It gives a name's former dictionary or a version that was given up, judges a credential by the old name, and [decodes an erased value](node-that-missed-an-erasure-decodes-it.md).
 A node that does reach the witness takes about 3 s to heed it, and 11 s in a resting cluster. A reader that has the dictionary open keeps it until a voter tells of a later one.
 
 **No fix is possible** that keeps the promise of pinned reads while most voters are down. The node and its reader get the same messages, none, if the other voters and the witness are down and nothing has changed.

@@ -96,6 +96,7 @@ final class WitnessPlants {
                   "")),
           new Plant(
               "more alters make another history's rule an old one",
+              "test RulesOfOtherHistoriesTest altersOfAStoppedOriginalHideNoRuleOfItsRestore",
               new Edit("server.catalog.RuleLog", "back > 0", "false")),
           new Plant(
               "a restore is resumed below the codes of its lost original",

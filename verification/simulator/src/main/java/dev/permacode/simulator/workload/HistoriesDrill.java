@@ -2,6 +2,7 @@ package dev.permacode.simulator.workload;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.ClientOptions;
@@ -46,14 +47,17 @@ public final class HistoriesDrill {
   private static final List<String> NAMES = List.of("a", "b");
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Pattern HIGHEST = Pattern.compile("has seen codes of '.' up to (\\d+)");
+  private static final String ERASE_AGAIN = "--erase-again";
   private static final Pattern NULL = Pattern.compile("none-\\d+");
+
+  private record Saved(String identity, Location folder) {}
 
   private final Cluster cluster;
   private final Chance chance;
   private final Coverage coverage;
   private final Recollection told = new Recollection();
   private final List<List<Drive.Image>> snapshots = new ArrayList<>();
-  private final List<Location> backups = new ArrayList<>();
+  private final List<Saved> backups = new ArrayList<>();
   private int serial;
   private boolean hasGoneBack;
 
@@ -146,14 +150,14 @@ public final class HistoriesDrill {
       }
       case ERASE -> erase(client, it);
       case IMPORT -> importLaterCodes(client, it);
-      case BACK_UP -> backUp(client, name);
+      case BACK_UP -> backUp(client, it);
       case RENAME -> {
         told.noteRename(it);
         client.rename(name, NAMES.get(1 - NAMES.indexOf(name)));
       }
       case DROP -> {
         if (chance.oneIn(2) && it.state() != DictionaryInfo.State.RESTORING) {
-          backUp(client, name);
+          backUp(client, it);
         }
         told.noteDrop(it);
         client.drop(name);
@@ -180,17 +184,26 @@ public final class HistoriesDrill {
     } else {
       int chosen = chance.below(backups.size());
       cluster.world.log("operator", () -> "restores backup " + chosen + " as " + name);
-      Backup backup = Backup.open(backups.get(chosen), OptionalLong.empty());
-      RestoreRun.restore(client, backup, name, replicas, Watcher.NONE);
+      Backup backup = Backup.open(backups.get(chosen).folder(), OptionalLong.empty());
+      try {
+        RestoreRun.restore(client, backup, name, replicas, Watcher.NONE);
+      } catch (PermacodeException refused) {
+        if (!refused.getMessage().contains(ERASE_AGAIN)) {
+          throw refused;
+        }
+        told.giveUpErasures(backups.get(chosen).identity());
+        RestoreRun.restore(
+            client, backup, name, replicas, true, LocalCarrier.of(backup.location()), Watcher.NONE);
+      }
       coverage.reachIf(hasGoneBack, Case.BACKUP_RESTORED_AFTER_LOST_HISTORY);
     }
   }
 
-  private void backUp(Permacode client, String name) {
+  private void backUp(Permacode client, DictionaryInfo info) {
     Location folder = new MemoryLocation();
-    BackupRun.backUp(client, name, folder, Watcher.NONE);
+    BackupRun.backUp(client, info.name(), folder, Watcher.NONE);
     cluster.world.log("operator", () -> "has backup " + backups.size());
-    backups.add(folder);
+    backups.add(new Saved(info.identity(), folder));
   }
 
   private void load(Permacode client, DictionaryInfo info) {
@@ -239,14 +252,19 @@ public final class HistoriesDrill {
 
   /** Follows each refusal's advice, and no more. */
   private void resume(Permacode client, DictionaryInfo info) {
-    told.noteResume(info);
     long after = info.size();
     boolean oldRule = false;
-    for (int tries = 0; tries < 5; tries++) {
+    boolean eraseAgain = false;
+    for (int tries = 0; tries < 6; tries++) {
       try {
-        if (oldRule) {
+        boolean onlyHeld =
+            info.state() == DictionaryInfo.State.HELD && after == info.size() && !oldRule;
+        if (eraseAgain) {
+          client.resumeToEraseAgain(
+              info.name(), onlyHeld ? OptionalLong.empty() : OptionalLong.of(after), oldRule);
+        } else if (oldRule) {
           client.resumeUnderOldRule(info.name(), after);
-        } else if (info.state() == DictionaryInfo.State.HELD && after == info.size()) {
+        } else if (onlyHeld) {
           client.resume(info.name());
         } else {
           client.resume(info.name(), after);
@@ -260,6 +278,9 @@ public final class HistoriesDrill {
         Matcher highest = HIGHEST.matcher(advice);
         if (highest.find()) {
           after = Long.parseLong(highest.group(1));
+        } else if (advice.contains(ERASE_AGAIN)) {
+          told.giveUpErasures(info.identity());
+          eraseAgain = true;
         } else if (advice.contains("The lost rule")) {
           addNulls(client, info.name(), NULL.matcher(advice).results().map(MatchResult::group));
           oldRule = true;

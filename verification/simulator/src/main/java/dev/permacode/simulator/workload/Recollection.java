@@ -78,9 +78,8 @@ final class Recollection {
         .toArray();
   }
 
-  /** That gives lost erasures up. */
-  void noteResume(DictionaryInfo dictionary) {
-    erased.removeIf(it -> it.owner().equals(dictionary.identity()));
+  void giveUpErasures(String identity) {
+    erased.removeIf(it -> it.owner().equals(identity));
   }
 
   void noteRestoreOfDisks() {

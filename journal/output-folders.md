@@ -121,8 +121,8 @@ A refused run used to take its note back, so that its hour passed for empty. It 
 ### Tests
 
 `OverlappingRunsTest.whileTheStoreFailsAndUsersDeleteAndForget` adds requests that fail before or after they take effect, expiry, `rm -r` with `forget`, and `forget --id`. It fails on 0.5.0 at seed 13.
-`PublishingTest`, `NotesTest` and `FloorsTest` place a kill or a rival before every request of given histories; 42 of their first 45 tests fail on 0.5.0. `adopt` has only `AdoptionTest`, and is not in the random model.
-A store that garbles one field stands for a planted bug in each rule: the lost manifests, a note's names, and DIR's floor. All three are caught.
+`PublishingTest`, `NotesTest` and `FloorsTest` place a kill or a rival before every request of given histories; 42 of their first 45 tests fail on 0.5.0. `whileAnEarlierReleasesOutputIsAdopted` adds `adopt`, and [found a bug](bugs/adopt-loses-manifests-to-expiry.md).
+A store that garbles one field stands for a planted bug in each rule: the lost manifests, a note's names, its listing alone, DIR's floor, a closed folder, and a copy's rows. All are caught.
 
 The wider model found these in the first draft of the fix:
 

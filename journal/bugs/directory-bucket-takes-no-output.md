@@ -6,6 +6,8 @@
 
 **Cause,** from reading the code: S3Location lists other prefixes.
 
-**Fix:** None yet.
+**Fix:** Once a bucket has refused such a prefix, its folders are listed whole. Buckets named `*--x-s3` get no `Content-MD5`, which they don't take either. Neither was tried against AWS, and the second has no test.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/directory-bucket-takes-no-output.sh), and expects the fault.
+**Test:** [Its script](../../verification/known-issues/cases/fixed/directory-bucket-takes-no-output.sh).
+
+**Cost:** There, each look at a folder's manifests lists all of its files.

@@ -6,6 +6,6 @@
 
 **Cause.** It looked for the id only in manifests, notes and the log's last entry.
 
-**Fix.** Without a manifest it reads the whole log.
+**Fix.** Without a manifest it reads the whole log. If the log's start has expired too, it fails.
 
-**Test.** `FloorsTest.anIdIsForgottenThoughItsManifestWentWithItsFiles`.
+**Test.** `FloorsTest.anIdIsForgottenThoughItsManifestWentWithItsFiles` and `anIdWhoseLogEntryHasExpiredTooIsNotTakenForForgotten`.

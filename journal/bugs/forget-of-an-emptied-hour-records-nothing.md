@@ -6,6 +6,7 @@
 
 **Cause.** Anything that existed counted as recorded, and any absent name beside an output as a deleted one.
 
-**Fix.** A partition with no file in it counts as deleted. A pattern is an error, and so is an empty folder of another name, which may be a whole table.
+**Fix.** A partition with no file in it counts as deleted, if one beside it holds an output's files. A pattern is an error, and so is any other empty folder.
+Without that condition, a tester (a model) closed a day by deleting its only hour.
 
 **Test.** `FloorsTest.anEmptiedHourIsForgottenAndAPatternOrAnEmptyTableIsNot`.

@@ -73,7 +73,7 @@ Another reader (a model) judged those after 78d2137f, through 4c0997bd. No promi
 | `PartsTest.noPartReplacesAnothersFile` | Read only | Stricter, in that nothing may commit. But the parts no longer start at once, and the first may exit with any status but 0. |
 | `OutputTest`, `CodeColumnsTest`, `SeenHistoryTest`, `SchemaTest`, the connectors' other tests, the other plants | Read only | As strict. Each follows a change in the product. |
 
-Since then the six excuses are narrowed (47f7e9d0), `SpoiltCopyTest` has its restore with a `verify`, `StoredClusterTest` ignores only those words, and `PartsTest` requires the status 1 or 3. Its parts still start in turn.
+Since then the six excuses are narrowed (47f7e9d0), `SpoiltCopyTest` has its restore with a `verify`, `StoredClusterTest` ignores only those words, and `PartsTest` requires the status 1 or 3. `norIfTheyStartAtOnce` has the race again.
 
 Seed 686 failed `DurableOnAMajority` at 0b7ea64d, by the check's mistake. Shard 1 moved from holders 1 and 4 to 2 and 4 after `SnapshotDrill` had taken its snapshots. After the restore a third node
 deleted its old copy, once both 1 and 4 had proved theirs and 1 had read it from its disk. The check still asked for holder 2, of which the restored cluster had never heard. It now goes by the layout of the snapshots. No seed's run changes.

@@ -7,7 +7,8 @@
 **Cause,** from reading the code: The command opens its FolderOutlet before LoadTask.run, outside PendingLoads.takingInput, which tells the other parts of a refusal.
 
 **Fix:** Such a part connects all the same, and refuses the load with its own message (`LoadTask.refuse`). It reads no input.
+At first it did so always, and a tester (a model) found that the refusal then met the job's rerun. So it refuses only a load that another part has begun.
 
-**Test:** `PartsTest.aPartThatCannotWriteTellsTheOthers`.
+**Test:** `PartsTest.aPartThatCannotWriteTellsTheOthers` and `ifNoneWasWaitingItsRefusalDoesNotMeetTheRerun`.
 
-**Cost:** If the cluster is down too, the part reports its `--out` only after its `--timeout`.
+**Cost:** It waits up to five seconds for one. A part that starts later can't be told from a rerun's, and waits.

@@ -7,6 +7,7 @@
 **Cause.** Taking a damaged file out must work, and nothing told it from losing one.
 
 **Fix.** A run that fails on an input names it in its last note, and only those may be left out. Until it has listed them, a note has its PATHs, unless it fails on those.
+An hour that is refused for its revision keeps its list too, as a tester (a model) found it must.
 [Output folders](../output-folders.md#what-leaves-the-same-requests-and-files) has what still passes.
 
 **Test.** `NotesTest.itMayLeaveOutOnlyTheInputThatARunFailedOn` and the two beside it, `OwnFilesTest.aRetryMayLeaveOutTheDamagedFileAndNoOther`, and the promise MISSED of `OverlappingRunsTest`.

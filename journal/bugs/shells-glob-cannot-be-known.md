@@ -8,7 +8,7 @@
 
 | The glob | The good use | It is |
 |---|---|---|
-| `*/all.roaring`, where `mon` has one, `tue` has failed or spells it `All`, and other folders are no outputs | `mon/all.roaring`, typed in a working folder where an unrelated job has failed | Taken |
+| `*/all.roaring`, where `mon` has one, and `tue` has failed or spells it `All` | `clicks/all.roaring`, typed beside the unrelated `views` | Taken |
 | `*-ads.csv`, where `7-ads.csv` lies beside `8-ads.r2.csv` | `7-ads.csv`, typed | Taken |
 | `01-??-??.csv`, where every file after the first day's is restated | `01-01-*` | Taken |
 | `*-ads.csv` in the same folder | `01-01-*`, where the names end in `-ads.csv` | Refused |

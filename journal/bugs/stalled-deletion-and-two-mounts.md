@@ -2,12 +2,18 @@
 
 **Found by** those who wrote the rules for output folders (models), by reasoning.
 
-**A deletion could take a newer file.** A run looked at a file and then unlinked it. If it stalled between the two, and a rerun and a third job came by, it deleted that job's file, and readers refused the folder.
-It now moves the file aside, looks again, and puts another's file back by a hard link. `DeletionTest` shows it. That costs three more calls for each deletion, and a run that is killed among them leaves a hidden file.
-Mounts with no hard links keep the gap.
+**A deletion can take a newer bitmap.** A `bitmap` run stalls just before it deletes a group's file, and a later run writes that group again and exits with 0. The deletion then takes the new file, and readers refuse the folder.
+Tables are safe, since no revision uses a name again. A bitmap's name is its group, so it can't change. This is open:
+
+| Option | Why not |
+|---|---|
+| Look at the file or the log first | The stall can come after the look. |
+| Move it aside, look, and put another's back, as 0.4.0 did | It needs renames and hard links, and a kill in between still loses it. |
+| Delete only a given ETag | A group that comes back may have the same bytes, and a disk has no such call. |
+| Rename it into a folder that goes with the entry | It should work on a disk, but not in S3. It was not built. |
 
 **Separate loads on two mounts of an object store** can write the same name, and both exit with 0. There is no fix: a mount that keeps its listings shows each load just what a load that is alone would see, and has no
-call that fails if the name is taken. Refusing every such mount would refuse the one machine that may use it. Readers refuse the folder, as the name is in two manifests. `TwinsTest` shows both.
+call that fails if the name is taken. Refusing every such mount would refuse the one machine that may use it. Readers refuse the folder, as the name is in two manifests. `OpenIssuesTest` shows both bugs.
 
 **A `count` beside a `bitmap` that is rewriting its folder is refused**, as a killed one's would be: the two look the same, and some files may be new and some old.
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,19 @@ final class PartsTest extends Workbench {
       run("load", write("b.txt", "b\n"), "--id", "hour", "--part", "1/2", "--out", "disk/out")
           .failed(1, "can't be written");
       zero.await().failed(1, "disk/out");
+    }
+  }
+
+  @Test
+  void ifNoneWasWaitingItsRefusalDoesNotMeetTheRerun() throws Exception {
+    write("out", "no folder");
+    part("0/2", write("a.txt", "a\n")).await().failed(1, "can't be written");
+    Files.delete(folder.resolve("out"));
+    try (Running one = part("1/2", write("b.txt", "b\n"))) {
+      awaitBegun("hour");
+      assertThat(one.process().waitFor(5, TimeUnit.SECONDS)).as("it has ended").isFalse();
+      part("0/2", "a.txt").await().succeeded();
+      one.await().succeeded();
     }
   }
 

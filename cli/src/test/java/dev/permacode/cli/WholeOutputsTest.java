@@ -102,4 +102,11 @@ final class WholeOutputsTest extends Workbench {
     cli.run("count", "all").failed(1, "two outputs were copied");
     read("rows").failed(1, "two outputs were copied");
   }
+
+  @Test
+  void moreFilesThanFitInMemoryAreRefusedBeforeAnyIsRead() throws Exception {
+    shell("mkdir in && cd in && seq -f %g.txt 30000 | xargs touch");
+    run("load", "in", "--out", "coded", "--memory", "256m")
+        .failed(1, "30,000 files", "--memory 527m");
+  }
 }

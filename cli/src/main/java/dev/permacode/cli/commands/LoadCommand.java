@@ -10,6 +10,7 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
@@ -37,6 +38,8 @@ import picocli.CommandLine.Option;
 
 @Command(description = "Give codes to a column's new strings, as one new version.")
 final class LoadCommand extends CodingCommand {
+  private static final Duration FOR_OTHER_PARTS_TO_START = Duration.ofSeconds(5);
+
   @Option(names = "--part", paramLabel = "I/N", description = "Be writer I, from 0, of N.")
   @Nullable Part givenPart;
 
@@ -172,7 +175,9 @@ final class LoadCommand extends CodingCommand {
     Part part = part();
     String id = givenId == null ? null : output.revisionOf(givenId).loadId();
     LoadTask.Terms terms = new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun);
-    if (refusalOfOutput != null) {
+    if (refusalOfOutput != null && !othersHaveBegun(permacode, id)) {
+      throw refusalOfOutput;
+    } else if (refusalOfOutput != null) {
       Coding nothing = coding(Selection.of(), targets(permacode), values, kept.layout());
       return new LoadTask(nothing, id, part, split, terms, null, this::commit)
           .refuse(refusalOfOutput);
@@ -204,6 +209,23 @@ final class LoadCommand extends CodingCommand {
               output.isGiven() && !dryRun ? output.outlet(printer, progress) : null,
               this::commit);
         });
+  }
+
+  /** A refusal that no part waits for would stay, and meet the first part of the job's rerun. */
+  private static boolean othersHaveBegun(Permacode permacode, @Nullable String id)
+      throws InterruptedException {
+    Deadline deadline = new Deadline(permacode.context().scheduler(), FOR_OTHER_PARTS_TO_START);
+    try {
+      do {
+        if (permacode.status().loads().stream().anyMatch(load -> load.loadId().equals(id))) {
+          return true;
+        }
+        Thread.sleep(FOR_OTHER_PARTS_TO_START.dividedBy(5));
+      } while (!deadline.passed());
+    } catch (PermacodeException othersWillTimeOut) {
+      // The output's failure is the one to report.
+    }
+    return false;
   }
 
   private void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)

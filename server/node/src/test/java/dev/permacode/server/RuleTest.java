@@ -1,6 +1,7 @@
 package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.BulkEncoder;
@@ -25,6 +26,7 @@ import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -495,6 +497,17 @@ class RuleTest {
     users.alter(rule -> rule.withMaxInvalid(Fraction.NONE));
     inParts(users, "clean", of(lower(3)), of(lower(4))).forEach(RuleTest::unwrap);
     assertRefused(() -> unwrap(inParts(users, "clean", of("x"), of()).getFirst()), "1 of 1 rows");
+  }
+
+  @Test
+  void aPartThatAnEarlierReleaseLetExceedTheShareCanBeRerun() throws Exception {
+    Dictionary users = create(UUIDS.withMaxInvalid(Fraction.parse("50%")));
+    // Those releases kept nothing of a part's invalid rows, so this is the version that they left.
+    inParts(users, "parts", of(), of(lower(2))).forEach(RuleTest::unwrap);
+    var rerun = inParts(users, "parts", of("x"), of(lower(2))).getFirst();
+    KnownIssue.expectFailure(
+        "rerun-part-gives-only-nulls",
+        () -> assertThatCode(() -> unwrap(rerun)).doesNotThrowAnyException());
   }
 
   @Test

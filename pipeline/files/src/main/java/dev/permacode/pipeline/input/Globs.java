@@ -92,34 +92,14 @@ public final class Globs {
       if (parent == null) {
         break;
       }
-      int below = levels.size() - 2;
       levels.add(Set.of(parent));
-      if (isOneOfMany(folder.name())
-          || Denials.ask(folder, () -> hasOnlyOutputs(parent, below, 2), false)) {
+      if (isOneOfMany(folder.name())) {
         globs.add(new Globs(levels, true, isAwaited));
       } else {
         fixedNames++;
       }
     }
     return globs;
-  }
-
-  /** Whether it has at least so many folders, and each leads to outputs within that depth. */
-  private static boolean hasOnlyOutputs(Location parent, int depth, int least) throws IOException {
-    int found = 0;
-    for (String name : parent.names()) {
-      Location inner = parent.resolve(name);
-      if (FileNames.isPlainFolder(name) && inner.isFolder()) {
-        if (!new OutputFolder(inner).hasRecords()
-            && !(depth > 0 && hasOnlyOutputs(inner, depth - 1, 1))) {
-          return false;
-        }
-        found++;
-      } else if (FileNames.isPlain(name) && FileNames.hasKnownEnding(name)) {
-        return false;
-      }
-    }
-    return found >= least;
   }
 
   public static boolean isOneOfMany(String folder) {
@@ -328,9 +308,7 @@ public final class Globs {
   /** Returns the folders of that level, in those of the level above. */
   private List<Location> visit(List<Location> parents, int level) throws IOException {
     Set<Location> given = levels.get(level);
-    boolean isAmongOutputs =
-        alone && level == levels.size() - 2 && !isOneOfMany(given.iterator().next().name());
-    Predicate<String> isAlike = isAmongOutputs ? _ -> true : likenessTo(given, level == 0);
+    Predicate<String> isAlike = likenessTo(given, level == 0);
     List<Location> found = new ArrayList<>();
     for (Location parent : parents) {
       if (alone && chosen) {

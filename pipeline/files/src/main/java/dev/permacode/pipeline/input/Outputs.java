@@ -6,7 +6,6 @@ import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
-import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
 import dev.permacode.store.RealFolders;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -347,7 +345,8 @@ final class Outputs {
     for (var head : heads.entrySet()) {
       Location folder = head.getKey().location();
       if (head.getValue().number() > 0 && outputFolders.contains(folder)) {
-        checkAgainstLog(head.getKey(), head.getValue(), byFolder.getOrDefault(folder, List.of()));
+        AgainstTheLog.check(
+            head.getKey(), head.getValue(), byFolder.getOrDefault(folder, List.of()));
       }
     }
 
@@ -386,63 +385,6 @@ final class Outputs {
         folder,
         "%s is missing (if it was deleted on purpose, run: permacode forget %s)"
             .formatted(name, gone));
-  }
-
-  /** A copy that deletes nothing, as {@code rsync} makes, keeps the files of every revision. */
-  private static void checkAgainstLog(
-      OutputFolder folder, OutputFolder.Head head, List<Manifest> manifests) throws IOException {
-    // The parts of one load may be gathered so.
-    if (manifests.stream().allMatch(each -> each.job().parts() == 1) && folder.isMerged(head)) {
-      throw incomplete(
-          folder.location(),
-          "two outputs were copied into it, and one's files have replaced the other's (give each a folder of its own)");
-    }
-    Set<String> lacking = new TreeSet<>(head.entry().manifests().keySet());
-    lacking.addAll(head.state().lostManifests().keySet());
-    for (Manifest manifest : manifests) {
-      if (manifest.place() instanceof Manifest.Revised) {
-        lacking.removeIf(name -> answersFor(manifest, ManifestName.parse(name)));
-      }
-    }
-    if (!lacking.isEmpty()) {
-      throw incomplete(
-          folder.location(),
-          manifests.isEmpty()
-              ? "its manifests have gone"
-              : "its log names " + lacking.iterator().next() + ", which is missing");
-    }
-    Map<String, Long> latest = new HashMap<>();
-    List<Manifest> revised =
-        manifests.stream().filter(each -> each.place() instanceof Manifest.Revised).toList();
-    for (Manifest manifest : revised) {
-      Revision revision = manifest.revised().revision();
-      latest.merge(revision.id(), revision.number(), Math::max);
-    }
-    boolean isMixed = Set.copyOf(latest.values()).size() > 1;
-    long floor = isMixed ? head.state().floor() : 0;
-    for (Manifest manifest : manifests) {
-      boolean isReplaced =
-          manifest.place() instanceof Manifest.Revised place
-              ? place.revision().number()
-                  < Math.max(floor, latest.getOrDefault(place.revision().id(), 0L))
-              : true;
-      if (isReplaced && !manifest.files().isEmpty()) {
-        throw incomplete(
-            folder.location(),
-            "%s is still there, although %s has been replaced or adopted (a copy must delete what its source has deleted)"
-                .formatted(manifest.files().firstKey(), manifest.job()));
-      }
-    }
-  }
-
-  /** The other parts of a DIR's load may lie in other PATHs, where {@link Parts} looks for them. */
-  private static boolean answersFor(Manifest found, @Nullable ManifestName wanted) {
-    ManifestName own = found.name(false);
-    return wanted != null
-        && wanted.idDigest().equals(own.idDigest())
-        && wanted.revision() == own.revision()
-        && wanted.part().count() == own.part().count()
-        && (wanted.part().equals(own.part()) || found.revised().below().isEmpty());
   }
 
   private void checkFiles(Location folder, List<Manifest> manifests) throws IOException {

@@ -176,6 +176,11 @@ public record LogEntry(
         run, state, List.of(), drafts, List.of(), Map.of(), new TreeMap<>(), Optional.empty());
   }
 
+  /** Not so for those of {@code adopt}, {@code forget} and 0.5.0. */
+  public boolean isOfARun() {
+    return checksums.isPresent();
+  }
+
   public Stream<String> drafts() {
     return Stream.concat(files.values().stream(), manifests.values().stream());
   }

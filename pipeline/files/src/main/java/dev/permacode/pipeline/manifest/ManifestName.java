@@ -24,6 +24,11 @@ public record ManifestName(String idDigest, long revision, Part part, boolean be
     return name.startsWith(PREFIX) && (name.endsWith(ENDING) || name.endsWith(ENDING_BESIDE_JSON));
   }
 
+  /** Of a release before revisions. */
+  public static boolean isEarlier(String name) {
+    return isManifest(name) && parse(name) == null;
+  }
+
   public static boolean isJsonData(String name) {
     return JSON_DATA.matcher(name).matches();
   }

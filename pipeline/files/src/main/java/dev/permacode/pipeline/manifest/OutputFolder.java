@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -147,9 +148,14 @@ public record OutputFolder(Location location) {
 
   /** Whether any entry has had a manifest of that id. It may read the whole log. */
   public boolean hasEverHad(String idDigest) throws IOException {
+    String start = ManifestName.PREFIX + idDigest;
+    return anyEntry(
+        entry -> entry.manifests().keySet().stream().anyMatch(name -> name.startsWith(start)));
+  }
+
+  public boolean anyEntry(Predicate<LogEntry> such) throws IOException {
     for (long number : numbers().reversed()) {
-      if (entry(number).manifests().keySet().stream()
-          .anyMatch(name -> name.startsWith(ManifestName.PREFIX + idDigest))) {
+      if (such.test(entry(number))) {
         return true;
       }
     }

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.output;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.input.Unfinished;
 import dev.permacode.pipeline.manifest.Claim;
@@ -15,6 +16,7 @@ import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -74,7 +76,7 @@ public final class Adoption {
       Found of, String below, SortedMap<String, Manifest.Entry> files, Set<String> folders) {}
 
   private final Location top;
-  private final LogWriter writer = new LogWriter(new SystemScheduler(), true, COMMAND);
+  private final LogWriter writer;
   private final List<Found> found = new ArrayList<>();
 
   /** By the folders' names below DIR, so that each comes after those above it. */
@@ -92,7 +94,8 @@ public final class Adoption {
   /** The jobs that would have another's id in some folder. */
   private final Set<String> namesakes = new HashSet<>();
 
-  private Adoption(Location top) {
+  private Adoption(Location top, Scheduler scheduler) {
+    writer = new LogWriter(scheduler, true, COMMAND);
     this.top = top;
   }
 
@@ -139,11 +142,15 @@ public final class Adoption {
 
   /** Of the folder and all below it. After a failure, running it again finishes it. */
   public static Result adopt(Location top) throws IOException {
+    return adopt(top, new SystemScheduler());
+  }
+
+  static Result adopt(Location top, Scheduler scheduler) throws IOException {
     if (!top.isFolder()) {
       throw PermacodeException.invalid(top + " is not a folder. Give an earlier command's --out.");
     }
     checkNoneAbove(top);
-    return new Adoption(top).run();
+    return new Adoption(top, scheduler).run();
   }
 
   private Result run() throws IOException {
@@ -255,14 +262,15 @@ public final class Adoption {
     OutputFolder folder = Destinations.folderAt(top, below);
     List<Found> own = found.stream().filter(each -> each.home.equals(below)).toList();
     OutputFolder.Head head = writer.settle(folder);
+    Set<String> running = Notes.runsOf(folder.notes());
     // An earlier try's drafts may have expired.
     boolean isUnfinished =
         !head.state().lostManifests().isEmpty()
             && head.state().lostManifests().values().stream()
-                .allMatch(lost -> lost.files().isEmpty())
-            && folder.notes().isEmpty();
+                .allMatch(lost -> lost.files().isEmpty() && !running.contains(lost.run()));
     if (head.number() > 0 && !isUnfinished) {
-      if (own.isEmpty()) {
+      // Another try may have overtaken this one.
+      if (own.isEmpty() || folder.earlierManifests().isEmpty()) {
         return false;
       }
       throw PermacodeException.invalid(
@@ -327,6 +335,11 @@ public final class Adoption {
       writer.discardLooseDrafts();
       throw PermacodeException.invalid(
           "Another command is writing to %s. Run this again when it has ended.".formatted(folder));
+    } else if (!Collections.disjoint(
+        writer.settle(folder).state().lostManifests().keySet(), drafts.keySet())) {
+      throw PermacodeException.invalid(
+          "A manifest in %s was removed while it was being written. Run this again."
+              .formatted(folder));
     }
     return true;
   }

@@ -11,7 +11,7 @@ import java.io.IOException;
 record Advice(Request request, OutputFolder top, OutputFolder folder, OutputFolder.Head head) {
   PermacodeException closed(Floors.Above closed) {
     long next = Math.max(closed.state().floor(), Math.max(head.state().floor(), revision() + 1));
-    return Refusal.of(
+    return refusalOfRevision(
         "%s was deleted and forgotten, and this may be a retry that would fill it again."
                 .formatted(closed.folder())
             + " If these rows belong there, choose a revision above all that it had, such as %d."
@@ -22,7 +22,7 @@ record Advice(Request request, OutputFolder top, OutputFolder folder, OutputFold
 
   PermacodeException belowFloorOf(Floors.Above above) {
     long floor = above.state().floor();
-    return Refusal.of(
+    return refusalOfRevision(
         "%s has been restated or forgotten, with all below it: it is at revision %d, and this is revision %d."
                 .formatted(above.folder(), floor, revision())
             + " If these rows belong there, give --revision %d.".formatted(floor));
@@ -34,7 +34,7 @@ record Advice(Request request, OutputFolder top, OutputFolder folder, OutputFold
     }
     // Readers will wait for a new id, and no other ends that.
     boolean isNew = request.has(APPEND) && !top.hasEverHad(request.revision().idDigest());
-    return Refusal.of(
+    return refusalOfRevision(
         "%s has been restated or forgotten: it is at revision %d, and this is revision %d."
                 .formatted(folder, other, revision())
             + " To add late files, give --append, %s --id and --revision %d."
@@ -66,5 +66,10 @@ record Advice(Request request, OutputFolder top, OutputFolder folder, OutputFold
 
   private long revision() {
     return request.revision().number();
+  }
+
+  /** A partition's inputs may also be left out. */
+  private PermacodeException refusalOfRevision(String message) {
+    return folder.equals(top) ? Refusal.ofRevision(message) : Refusal.of(message);
   }
 }

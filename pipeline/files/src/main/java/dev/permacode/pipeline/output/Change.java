@@ -97,7 +97,7 @@ final class Change {
     boolean isAtFloor = revision.number() == state.floor();
     boolean isOwner = isAtFloor && state.owner().equals(Optional.of(revision.id()));
     takes = !request.has(APPEND) && !isOwner;
-    if (head.number() == 0) {
+    if (head.number() == 0 || !state.lostManifests().isEmpty()) {
       Adoption.checkNotNeeded(folder);
       if (target.below().isEmpty()) {
         // Though it is empty, it may have been forgotten.
@@ -136,13 +136,36 @@ final class Change {
     for (Note note : endedNotes) {
       if (request.sumsUp() && !note.command().equals(request.command())) {
         needOverwrite("%s is kept for %s".formatted(folder, note.describe()));
+      } else if (note.depth() == 0 && emptiesAnHour(floors)) {
+        needOverwrite(
+            "%s is kept for %s, and this has no file for that folder (if its files have come since, run this again)"
+                .formatted(folder, note.describe()));
       }
     }
+  }
+
+  private boolean emptiesAnHour(Floors floors) throws IOException {
+    return request.restatesAll()
+        && !target.below().isEmpty()
+        && !destinations.reaches(target.below())
+        && floors.closing(folder.location(), head.state()).isEmpty();
   }
 
   /** Those that it ends at its own revision. */
   Stream<Note> retriedNotes() {
     return endedNotes.stream().filter(note -> note.revision() == revision.number());
+  }
+
+  /** Of the runs of its command, id and revision that have this folder as their DIR. */
+  List<Note> listingsOfOwnRuns() {
+    Note like = Note.first(request.command(), revision, 0, "", 0);
+    return notes.stream()
+        .filter(
+            note ->
+                note.serial() == Note.LISTED
+                    && note.isLike(like)
+                    && note.command().equals(like.command()))
+        .toList();
   }
 
   /** Of its id and revision, which it does not end. */

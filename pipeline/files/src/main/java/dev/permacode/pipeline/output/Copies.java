@@ -30,7 +30,7 @@ record Copies(Request request, Destinations destinations, LogWriter writer) {
       originals.putAll(originalsIn(change.earlier, change.target, added));
     }
     writer.forEach(
-        new SizeIndex(change.folder).mayHaveAny(ofOtherIds(change), added.keySet()),
+        new SizeIndex(change.folder).mayHaveAny(ofEarlierRuns(change), added.keySet()),
         name -> originals.putAll(originalsIn(change.folder.read(name), change.target, added)));
     if (!originals.isEmpty()) {
       var first = originals.firstEntry();
@@ -84,13 +84,15 @@ record Copies(Request request, Destinations destinations, LogWriter writer) {
     return destinations.sourceOf(Objects.requireNonNull(target.files().get(name)));
   }
 
-  private List<ManifestName> ofOtherIds(Change change) throws IOException {
-    return change.takes
+  /** Other ids', and for a part's late file, the other parts' too. */
+  private List<ManifestName> ofEarlierRuns(Change change) throws IOException {
+    boolean withParts = change.earlier != null && request.part().count() > 1;
+    return change.takes && !withParts
         ? List.of()
         : change.names.inFolder().stream()
             .map(ManifestName::parse)
             .filter(Objects::nonNull)
-            .filter(name -> !name.idDigest().equals(request.revision().idDigest()))
+            .filter(name -> withParts || !name.idDigest().equals(request.revision().idDigest()))
             .filter(name -> !change.replaced.containsKey(name))
             .toList();
   }

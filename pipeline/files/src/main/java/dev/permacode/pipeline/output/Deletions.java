@@ -96,10 +96,21 @@ final class Deletions {
     OutputFolder parent = new OutputFolder(Objects.requireNonNull(gone.parent()));
     return !FileNames.hasKnownEnding(gone.name())
         && !isPattern(gone)
-        // An empty one of any other name may be a whole table, whose next day is yet to come.
-        && (!gone.isFolder() || Globs.isOneOfMany(gone.name()))
+        && (!gone.isFolder() || isLikeItsNeighbours(gone, parent.location()))
         && !isRecorded(gone)
         && (parent.hasRecords() || !Destinations.outputFoldersBelow(parent.location()).isEmpty());
+  }
+
+  /** Any other empty folder may be a table or a day, whose next hour is yet to come. */
+  private static boolean isLikeItsNeighbours(Location emptied, Location parent) throws IOException {
+    boolean mayBe = Globs.isOneOfMany(emptied.name()) && isEmptied(emptied);
+    for (String name : mayBe ? parent.names() : Set.<String>of()) {
+      OutputFolder beside = new OutputFolder(parent.resolve(name));
+      if (beside.location().isFolder() && beside.hasRecords() && !Names.dataIn(beside).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A shell passes one on as it is once its matches have been deleted. */
@@ -157,7 +168,7 @@ final class Deletions {
   private int forgetIn(OutputFolder folder, @Nullable String file, long revisionAbove)
       throws IOException {
     OutputFolder.Head first = writer.settle(folder);
-    if (first.number() == 0) {
+    if (first.number() == 0 || !first.state().lostManifests().isEmpty()) {
       Adoption.checkNotNeeded(folder);
     }
     Gone gone = goneFrom(folder, first, file, revisionAbove);
@@ -204,13 +215,20 @@ final class Deletions {
     boolean isAll =
         all.isEmpty()
             ? running.isEmpty()
-                && (!lost.isEmpty() || (revisionAbove > 0 && state.floor() <= revisionAbove))
+                && (!lost.isEmpty()
+                    || (revisionAbove > 0
+                        && (state.floor() <= revisionAbove || isLeftOpen(folder, state))))
                 && Names.dataIn(folder).isEmpty()
             : revisionAbove > 0
                 && !files.isEmpty()
                 && namesIn(all).allMatch(files::contains)
                 && awaitsAPart(folder, all.values());
     return new Gone(all, files, lost, file == null && isAll);
+  }
+
+  /** As the {@code forget} of 0.5.0 left it. */
+  private static boolean isLeftOpen(OutputFolder folder, LogEntry.State state) throws IOException {
+    return state.forgotten().isEmpty() && !folder.hasEverHad("");
   }
 
   /** A part that was killed may have more files for the partition. */

@@ -102,6 +102,11 @@ final class Destinations {
     return byFolder.keySet();
   }
 
+  /** Whether any part of the job is known to have a file at or below that folder. */
+  boolean reaches(String below) {
+    return foldersOfJob.stream().anyMatch(folder -> folder.startsWith(below));
+  }
+
   /** How many files the run has for each folder. */
   Map<OutputFolder, Integer> counts() {
     Map<OutputFolder, Integer> counts = new HashMap<>();

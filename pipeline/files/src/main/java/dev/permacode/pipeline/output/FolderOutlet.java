@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * So however early the run ends, its folder doesn't pass for an hour with no rows.
  */
 public final class FolderOutlet implements Outlet, Closeable {
+  private static final int LEAST_HEAP_BYTES_FOR_A_FILE = 6 << 10;
+
   /** A step that the folder may refuse. */
   @FunctionalInterface
   interface Refusable<R> {
@@ -220,15 +222,19 @@ public final class FolderOutlet implements Outlet, Closeable {
     } catch (PermacodeException e) {
       if (!(e.getCause() instanceof Refusal refusal) || Thread.currentThread().isInterrupted()) {
         throw e;
-      } else if (!refusal.mayLeaveAGap || !wouldBeMissed()) {
+      } else if (refusal.awaited == Refusal.Awaited.NOTHING || !wouldBeMissed()) {
         withdraw();
         throw e;
       }
       // Readers pass over a note that is below the floor.
       LogEntry.State state = top.head().state();
+      Floors floors = new Floors();
       long revision = Math.max(request.revision().number(), state.floor());
-      Location gap = notes.leaveGap(request.at(revision).revision(), writer);
-      throw new Floors().closing(top.location(), state).isPresent()
+      for (Floors.Above above : floors.above(top.location())) {
+        revision = Math.max(revision, above.state().floor());
+      }
+      Location gap = notes.leaveGap(revision, refusal.awaited, writer);
+      throw floors.closing(top.location(), state).isPresent()
           ? e
           : PermacodeException.invalid(
               "%s Readers will wait for these rows (if they are not wanted, run: permacode forget %s)."
@@ -238,16 +244,8 @@ public final class FolderOutlet implements Outlet, Closeable {
     }
   }
 
-  /** Whether it is a new hour, and not a straggler, or a slip that must not stop a sound folder. */
   private boolean wouldBeMissed() throws IOException {
-    if (!request.addsRows()) {
-      return false;
-    } else if (top.lastNumber() == 0) {
-      return top.location().names().stream().allMatch(OutputFolder::isBookkeeping);
-    }
-    return request.has(APPEND)
-        && !Floors.isSummedUp(top)
-        && !top.hasEverHad(request.revision().idDigest());
+    return new Gap(top, request, inputs == null ? List.of() : inputs.files()).isLeft();
   }
 
   /** For a run that has ended so. Whoever puts right what it blames may change that input. */
@@ -365,6 +363,15 @@ public final class FolderOutlet implements Outlet, Closeable {
       }
     }
     noteInputs(inputs);
+    checkFitsInMemory(inputs.files().size());
+  }
+
+  private static void checkFitsInMemory(long files) {
+    if (files * LEAST_HEAP_BYTES_FOR_A_FILE > Runtime.getRuntime().maxMemory()) {
+      throw PermacodeException.invalid(
+          "%,d files are too many for this much memory. Give --memory %dm or more."
+              .formatted(files, 3 * files * LEAST_HEAP_BYTES_FOR_A_FILE / (1 << 20)));
+    }
   }
 
   private void noteInputs(Inputs found) throws IOException {

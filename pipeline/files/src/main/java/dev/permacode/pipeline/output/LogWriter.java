@@ -91,7 +91,12 @@ final class LogWriter {
       lost.put(name, new LogEntry.Lost(head.entry().run(), head.entry().files().keySet()));
     }
     LogEntry.State state = head.state().withLost(lost);
-    if (!lost.isEmpty()) {
+    if (lost.isEmpty()) {
+      // No run can make these again, so they go only once their successors are there.
+      forEach(
+          head.entry().delete().stream().filter(ManifestName::isEarlier).toList(),
+          name -> folder.location().resolve(name).delete());
+    } else {
       // Only an entry that was on its way while the folder was deleted undoes what forget did.
       LogEntry.State before = folder.stateBefore(head.number());
       if (before.floor() > state.floor()
@@ -229,7 +234,10 @@ final class LogWriter {
     // On a disk these take turns at the folder's lock, and spin while they wait.
     int atOnce = location.requestsAtOnce();
     forEach(entry.discard(), atOnce, draft -> folder.draft(draft).discard());
-    forEach(entry.delete(), atOnce, name -> location.resolve(name).delete());
+    forEach(
+        entry.delete().stream().filter(name -> !ManifestName.isEarlier(name)).toList(),
+        atOnce,
+        name -> location.resolve(name).delete());
     forEach(
         entry.files().entrySet(),
         atOnce,

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toSet;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
-import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -129,9 +128,12 @@ final class Notes {
    * For a run that was refused. Leaves only a note that stops readers until its id has been run at
    * that revision, and returns its file.
    */
-  Location leaveGap(Revision revision, LogWriter writer) throws IOException {
-    Note gap =
-        Note.first(first.command(), revision, first.part(), first.run(), first.madeFolders());
+  Location leaveGap(long revision, Refusal.Awaited awaited, LogWriter writer) throws IOException {
+    Note gap = first.atRevision(revision);
+    if (listing != null && awaited == Refusal.Awaited.THE_SAME_INPUTS) {
+      top.write(gap.at(0, Note.LISTED), listing, Audience.EVERYONE);
+      written.remove(new Placed(top, gap.at(0, Note.LISTED)));
+    }
     top.write(gap);
     top.write(gap.at(0, Note.FAILED));
     written.remove(new Placed(top, gap));

@@ -7,16 +7,29 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 final class Refusal extends Exception {
   private static final long serialVersionUID = 1;
 
-  /** Whether the run's rows may belong in the folder all the same, and are not there. */
-  final boolean mayLeaveAGap;
+  /** What readers wait for, if the run is new to the folder. */
+  enum Awaited {
+    NOTHING,
+    /** The cure may be to rename an input, or leave it out. */
+    ANY_RETRY,
+    THE_SAME_INPUTS
+  }
 
-  private Refusal(boolean mayLeaveAGap) {
+  final Awaited awaited;
+
+  private Refusal(Awaited awaited) {
     super(null, null, false, false);
-    this.mayLeaveAGap = mayLeaveAGap;
+    this.awaited = awaited;
+  }
+
+  static PermacodeException ofRevision(String message) {
+    return new PermacodeException(
+        PermacodeException.Kind.INVALID, message, new Refusal(Awaited.THE_SAME_INPUTS));
   }
 
   static PermacodeException of(String message) {
-    return new PermacodeException(PermacodeException.Kind.INVALID, message, new Refusal(true));
+    return new PermacodeException(
+        PermacodeException.Kind.INVALID, message, new Refusal(Awaited.ANY_RETRY));
   }
 
   static PermacodeException overtaken(OutputFolder folder) {
@@ -27,6 +40,7 @@ final class Refusal extends Exception {
 
   /** Of rows that the folder has already, or that can't be meant for it. */
   static PermacodeException withNoGap(String message) {
-    return new PermacodeException(PermacodeException.Kind.INVALID, message, new Refusal(false));
+    return new PermacodeException(
+        PermacodeException.Kind.INVALID, message, new Refusal(Awaited.NOTHING));
   }
 }

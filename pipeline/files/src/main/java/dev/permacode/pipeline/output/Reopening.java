@@ -76,6 +76,10 @@ record Reopening(LogWriter writer, long floor) {
       if (note.depth() == 0 && note.revision() < floor) {
         folder.write(note.atRevision(floor).at(0, Note.FIRST));
         folder.write(note.atRevision(floor).at(0, Note.FAILED));
+        Note.Work listing = note.serial() == Note.LISTED ? folder.workOf(note) : null;
+        if (listing != null) {
+          folder.write(note.atRevision(floor), listing, Audience.EVERYONE);
+        }
         folder.fileOf(note).delete();
       }
     }

@@ -29,6 +29,7 @@ final class StandIn {
   private final Notes notes;
   private final LogWriter writer;
   private final Set<String> names;
+  private final List<Plan.File> written;
   private final boolean sharesOut;
   private final @Nullable Inputs inputs;
 
@@ -41,6 +42,7 @@ final class StandIn {
     notes = outlet.notes;
     writer = outlet.writer;
     inputs = outlet.inputs;
+    written = plan.files();
     sharesOut = plan.sharedOut() != null;
     names = plan.namesOfJob().collect(toSet());
   }
@@ -64,6 +66,23 @@ final class StandIn {
             change.advice.following(
                 "%s is kept for %s, which %sdid not finish. Run that again (if it is not wanted any more, run: permacode forget %s)"
                     .formatted(top, note.describe(), undone.get(), top.fileOf(note))));
+      }
+    }
+  }
+
+  /** Once this run has published, a partition's own run may have nothing left to add. */
+  void relieveRunsOf(Change partition) throws IOException {
+    String below = partition.target.below();
+    for (Note note : partition.listingsOfOwnRuns()) {
+      Note.Work work = partition.folder.workOf(note);
+      Set<String> published =
+          written.stream()
+              .map(Plan.File::name)
+              .filter(name -> name.startsWith(below))
+              .map(name -> Job.digestOf(name.substring(below.length())))
+              .collect(toSet());
+      if (work != null && work.parts() == 1 && published.containsAll(work.names())) {
+        partition.folder.write(note.at(0, Note.REPLAY));
       }
     }
   }

@@ -15,18 +15,8 @@ final class AdoptionTest extends OneLake {
         "files":{},"removed_by":"forget",
         "withdrawn":{"eu/a.txt":{"path":"","bytes":1,"whole":true,"fingerprint":""}}""";
 
-  private void earlierManifest(String id, String fields) {
-    String text =
-        """
-        {"format":1,"version":1,"code_columns":[],%s,
-         "job":{"command":"load","dictionary":"d","dictionary_identity":"%s","id":"%s","part":0,"parts":1}}
-        """
-            .formatted(fields, LoadLine.IDENTITY, id);
-    store.objects.put("/lake/out/_permacode-" + id + ".json", text.getBytes(UTF_8));
-  }
-
-  private void earlierLoad(String id, String file) {
-    earlierManifest(id, "\"files\":{\"%s.txt\":5}".formatted(file));
+  private void earlierLoad(String id, String file) throws IOException {
+    lake.earlierManifest(id, "\"files\":{\"%s.txt\":5}".formatted(file));
     store.objects.put("/lake/out/" + file + ".txt", "x 000".getBytes(UTF_8));
   }
 
@@ -36,7 +26,7 @@ final class AdoptionTest extends OneLake {
 
   @Test
   void aRestatedHourStaysOutAndNewHoursNeedNoRevision() throws IOException {
-    earlierManifest("h1", "\"files\":{},\"replaced_by\":\"load fixed into d\"");
+    lake.earlierManifest("h1", "\"files\":{},\"replaced_by\":\"load fixed into d\"");
     earlierLoad("fixed", "a");
     earlierLoad("h2", "b");
     adopt();
@@ -68,7 +58,7 @@ final class AdoptionTest extends OneLake {
 
   @Test
   void aForgottenPartitionIsNotFilledAgainBeforeItsFolderIsAdopted() throws IOException {
-    earlierManifest("h1", FORGOTTEN);
+    lake.earlierManifest("h1", FORGOTTEN);
     refuse("a --out out/eu", "permacode adopt /lake/out");
     assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
     refuse("a --out out/eu", "at revision 2");
@@ -103,7 +93,7 @@ final class AdoptionTest extends OneLake {
     earlierLoad("fixed", "eu/b");
     store.objects.replaceAll(
         (_, text) -> new String(text, UTF_8).replace("\"parts\":1", "\"parts\":2").getBytes(UTF_8));
-    earlierManifest("h1", FORGOTTEN);
+    lake.earlierManifest("h1", FORGOTTEN);
     assertUnreadable("out/eu", "part 1/2");
     assertThat(Adoption.adopt(lake.at("out")).revision()).isEqualTo(2);
     assertUnreadable("out/eu", "part 1/2");

@@ -161,15 +161,15 @@ final class BitmapFoldersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "/eu"})
-  void foldersAreAlikeWhateverTheirNamesIfNothingElseLiesBesideThem(String below) throws Exception {
-    bitmap("week/mon" + below, rows("1.csv", "mail,1\nweb,1\n"));
-    String mail = "week/mon" + below + "/mail.roaring";
-    var _ = begin("week/tue" + below);
-    assertThatThrownBy(() -> count(mail)).hasMessageContainingAll("tue", "has not finished");
-    bitmap("week/tue" + below, rows("2.csv", "Mail,2\n"));
-    assertThatThrownBy(() -> count(mail)).hasMessageContainingAll("tue", "--as bytes");
-    try (FolderOutlet _ = begin("week/tue" + below)) {
-      assertThat(count("week/mon" + below + "/web.roaring")).isOne();
+  void norOverOneThatHasNeverBeenFinished(String below) throws Exception {
+    bitmap("day=1" + below, rows("1.csv", "mail,1\nweb,1\n"));
+    String mail = "day=1" + below + "/mail.roaring";
+    var _ = begin("day=2" + below);
+    assertThatThrownBy(() -> count(mail)).hasMessageContainingAll("day=2", "has not finished");
+    bitmap("day=2" + below, rows("2.csv", "Mail,2\n"));
+    assertThatThrownBy(() -> count(mail)).hasMessageContainingAll("day=2", "--as bytes");
+    try (FolderOutlet _ = begin("day=2" + below)) {
+      assertThat(count("day=1" + below + "/web.roaring")).isOne();
     }
   }
 

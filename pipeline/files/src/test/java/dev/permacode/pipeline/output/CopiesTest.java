@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.output;
 
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.stream.IntStream;
@@ -48,5 +49,12 @@ final class CopiesTest extends OneLake {
     load(many + " --id g --append");
     load(many + " a=C --id g");
     refuse("b=C --id h --append", "a.txt");
+  }
+
+  @Test
+  void itIsFoundInAnotherPartOfTheLoad() {
+    load("a=C b --id g --parts 2");
+    assertThat(lake.alone(LoadLine.of("a=C b c d=C --id g --parts 2")))
+        .contains("d.txt has the same rows");
   }
 }

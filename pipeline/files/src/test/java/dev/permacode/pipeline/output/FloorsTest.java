@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,8 @@ final class FloorsTest extends OneLake {
   void aNewHourOfARestatedDayNeedsItsRevisionAndIsMissedUntilThen(String hour) throws IOException {
     load("a --revision 2");
     refuseAndMiss(hour, "--revision 2");
+    assertThat(lake.alone(LoadLine.of("z" + hour.substring(1) + " --from late --revision 2")))
+        .contains("other inputs");
     load(hour + " --revision 2");
     assertThat(lake.read("out")).hasSize(2);
   }
@@ -145,7 +149,9 @@ final class FloorsTest extends OneLake {
     refuse("a --out out/hour=7", "forgotten");
 
     Files.createDirectory(folder.resolve("table"));
-    for (String path : List.of("out/hour=[12]", "table")) {
+    load("a --out days/day=0/hour=23");
+    Files.createDirectory(folder.resolve("days/day=1"));
+    for (String path : List.of("out/hour=[12]", "table", "days/day=1")) {
       assertThat(forgetting.deleted(lake.at(path))).isZero();
       assertThatThrownBy(() -> Forgetting.checkRecorded(lake.at(path)))
           .hasMessageContaining("Nothing was forgotten");
@@ -190,6 +196,41 @@ final class FloorsTest extends OneLake {
     refuse("a --id g --append --revision 4", "at revision 5");
     refuse("c --id i --append --revision 3", "at revision 4");
     assertHolds("b d");
+  }
+
+  @Test
+  void aRestatedDayDoesNotEmptyAnHourThatHasOnlyBegun() throws IOException {
+    load("us/a");
+    Lake.Run hour = stallAfter("b --out out/eu", "create .*/open/.*_-2_.*");
+    assertThat(lake.alone(LoadLine.of("us/a --revision 2")))
+        .contains("out/eu is kept", "--overwrite");
+    load("us/a --revision 2 --overwrite");
+    assertThat(finish(hour)).contains("Readers will wait");
+    assertUnreadable("out", "out/eu");
+    load("b --out out/eu --revision 2");
+    assertHolds("eu/b us/a");
+  }
+
+  @Test
+  void aPartitionThatAnEarlierReleaseForgotIsClosedByForgettingItAgain() throws IOException {
+    load("eu/a us/b");
+    deleteAndForget("out/eu");
+    store.objects.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace(",\"forgotten\":true", "").getBytes(UTF_8));
+    assertThat(forgetting.deleted(lake.at("out"))).isOne();
+    refuse("a --out out/eu --revision 3", "--reopen");
+    assertThat(forgetting.reopen(lake.at("out"), 4)).isOne();
+    assertThat(forgetting.deleted(lake.at("out"))).isZero();
+  }
+
+  @Test
+  void anIdWhoseLogEntryHasExpiredTooIsNotTakenForForgotten() {
+    load("a --id g --append");
+    Map<String, byte[]> records = Map.copyOf(store.objects);
+    load("b --id h --append");
+    store.objects.keySet().removeAll(records.keySet());
+    assertThatThrownBy(() -> forgetting.id(lake.at("out"), "g"))
+        .hasMessageContaining("Nothing was forgotten");
   }
 
   @Test

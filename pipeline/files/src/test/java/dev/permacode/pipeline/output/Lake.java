@@ -13,6 +13,7 @@ import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.output.LoadLine.Row;
+import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.InputStream;
@@ -120,6 +121,35 @@ final class Lake {
     runs.add(run);
     run.actor = actors.start(true, () -> carryOut(run));
     return run;
+  }
+
+  /** Leaves what a release before revisions did for that line. */
+  void plantEarlier(LoadLine line) throws IOException {
+    List<String> files = new ArrayList<>();
+    for (Row row : line.rows()) {
+      String file = row.folder() + "/" + row.name() + ".txt";
+      put(file, "%s %03d".formatted(row.bytes(), begun.size()));
+      files.add("\"%s\":5".formatted(file.substring(line.out().length() + 1)));
+    }
+    earlierManifest(line.id(), "\"files\":{" + String.join(",", files) + "}");
+    begun.add(line);
+    runs.add(new Run(line, 0));
+    runs.getLast().hasCommitted = true;
+    runs.getLast().error = "";
+  }
+
+  void earlierManifest(String id, String fields) throws IOException {
+    put(
+        "out/_permacode-" + id + ".json",
+        """
+        {"format":1,"version":1,"code_columns":[],%s,
+         "job":{"command":"load","dictionary":"d","dictionary_identity":"%s","id":"%s","part":0,"parts":1}}
+        """
+            .formatted(fields, LoadLine.IDENTITY, id));
+  }
+
+  private void put(String file, String text) throws IOException {
+    assertThat(root.resolve(file).create(Audience.EVERYONE, text.getBytes(UTF_8))).isTrue();
   }
 
   /** Runs all of its parts to their ends. Returns their errors, so nothing if all went well. */

@@ -9,11 +9,14 @@ import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -181,5 +184,38 @@ final class NotesTest extends OneLake {
     run.actor.kill();
     assertUnreadable("out", "has not finished");
     assertThat(lake.alone(LoadLine.of("z --revision 2 --overwrite"))).contains("eu/c");
+  }
+
+  @Test
+  void aTwinThatIsPausedAtAnyStepOnADiskSucceedsToo(@TempDir Path folder) {
+    atEveryStep(
+        requests -> {
+          lake = new Lake(new LocalFile(folder.toRealPath().resolve("" + requests)), requests);
+          Lake.Run paused = lake.start(LoadLine.of("a --id h"), 0);
+          boolean lives = paused.actor.step(requests);
+          paused.actor.pause();
+          load("a --id h");
+          assertThat(finish(paused)).isEmpty();
+          assertHolds("a");
+          return lives;
+        });
+  }
+
+  @Test
+  void aBackfillMakesAFailedHourGoodIfItHasAllOfItsFiles() throws IOException {
+    failAtCommit("a b --out out/eu");
+    load("eu/a");
+    assertUnreadable("out", "failed");
+    load("eu/a eu/b");
+    assertHolds("eu/a eu/b");
+  }
+
+  @Test
+  void aRefusedBackfillIsMissedIfItHadANewHour() throws IOException {
+    load("a --out out/eu");
+    refuse("eu/a=y", "byte for byte");
+    refuseAndMiss("eu/a=y us/b", "byte for byte");
+    load("eu/a us/b");
+    assertHolds("eu/a us/b");
   }
 }

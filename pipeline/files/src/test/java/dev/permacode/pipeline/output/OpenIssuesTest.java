@@ -55,16 +55,26 @@ final class OpenIssuesTest extends OneLake {
   }
 
   @Test
-  void aGlobWithOneMatchMissesAFailedDayAmongOtherFolders() throws Exception {
+  void aGlobWithOneMatchMissesAFailedDayWhoseNameIsAWord() throws Exception {
     load("a --out out/mon");
     failAtCommit("b --out out/tue");
-    store.objects.put("/lake/out/scripts/load.sh", new byte[1]);
     expectFailure(
         GLOB, () -> assertThatThrownBy(() -> read("out/mon/a.txt")).hasMessageContaining("tue"));
   }
 
   private void read(String file) throws IOException {
     assertThat(Inputs.ofCodes(Selection.of(lake.at(file))).files()).hasSize(1);
+  }
+
+  @Test
+  void aStalledDeletionTakesNoNewerBitmap() throws Exception {
+    String bitmap = " --command bitmap --overwrite";
+    load("a b" + bitmap);
+    Lake.Run stalled = stallAfter("a" + bitmap, "create .*/log/_2");
+    load("a b" + bitmap);
+    var _ = finish(stalled);
+    expectFailure(
+        "stalled-deletion-and-two-mounts", () -> assertThat(lake.plainFiles()).hasSize(2));
   }
 
   /** A mount keeps its listings, so each sees only its own writes until both have ended. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.output.LoadLine.Row;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
@@ -45,6 +46,8 @@ final class OverlappingRunsTest {
   /** Null unless the store fails too, and users delete and forget. */
   private ObjectStore unreliable;
 
+  private boolean adopts;
+
   @Test
   void inAnObjectStore() {
     for (int seed = FIRST; seed < FIRST + SEEDS; seed++) {
@@ -60,6 +63,13 @@ final class OverlappingRunsTest {
     assertThat(List.of(reads, refusals, successes)).allMatch(count -> count > SEEDS / 2);
   }
 
+  @Test
+  void whileAnEarlierReleasesOutputIsAdopted() {
+    adopts = true;
+    tryUnreliably(SEEDS / 2, _ -> {});
+    assertThat(List.of(reads, refusals, successes)).allMatch(count -> count > SEEDS / 10);
+  }
+
   /** Each takes from the writer the evidence for one of its rules. */
   @ParameterizedTest
   @CsvSource(
@@ -67,7 +77,9 @@ final class OverlappingRunsTest {
       value = {
         "/open/ | \"names\":\\[.*] | \"names\":[]",
         "/out/_permacode/log/ | \"floor\":\\d+ | \"floor\":1",
-        "/log/ | \"forgotten\":true | \"forgotten\":false"
+        "/log/ | \"forgotten\":true | \"forgotten\":false",
+        "/_permacode- | \"rows\":1 | \"rows\":0",
+        "_-2_ | \"names\":\\[.*] | \"names\":[]"
       })
   void aRecordThatForgetsIsFoundOut(String place, String field, String emptied) {
     assertThatThrownBy(
@@ -253,8 +265,8 @@ final class OverlappingRunsTest {
     Actors actors = lake.actors;
     Random random = actors.random;
     Promises promises = new Promises(lake);
-    boolean bitmaps = random.nextInt(10) == 0;
-    boolean isLone = random.nextInt(10) == 0;
+    boolean bitmaps = random.nextInt(10) == 0 && !adopts;
+    boolean isLone = random.nextInt(10) == 0 && !adopts;
     boolean forgets = random.nextInt(6) == 0;
     double appending = any(random, 0.0, 0.1, 0.4, 0.9);
     List<String> folders = bitmaps || random.nextInt(5) < 2 ? List.of("out") : Lake.FOLDERS;
@@ -263,7 +275,14 @@ final class OverlappingRunsTest {
     lake.outageRate = any(random, 0.0, 0.15);
     actors.failRate = unreliable == null ? 0 : any(random, 0.0, 0.001, 0.004);
     List<LoadLine> lines = new ArrayList<>();
+    if (adopts) {
+      lake.plantEarlier(LoadLine.of(any(random, "a", "eu/a", "a eu/b us/c") + " --id h1"));
+    }
     for (int left = 3 + random.nextInt(8); left > 0; left--) {
+      if (adopts && random.nextBoolean()) {
+        var _ = actors.start(true, () -> adopt(lake));
+        actors.advance(any(random, 10, 100, 600));
+      }
       if (lines.isEmpty() || (!isLone && lines.size() < 5 && random.nextDouble() < 0.55)) {
         lines.add(bitmaps ? bitmap(random) : next(random, lines, folders, appending));
         var _ = lake.start(lines.getLast());
@@ -279,7 +298,7 @@ final class OverlappingRunsTest {
         var _ = actors.start(false, () -> promises.read(top));
       }
       if (unreliable != null) {
-        disturb(lake, promises, !isLone && !bitmaps);
+        disturb(lake, promises, !isLone && !bitmaps && !adopts);
       }
       if (forgets && !lake.records("open").isEmpty()) {
         promises.hasForgotten = true;
@@ -296,6 +315,9 @@ final class OverlappingRunsTest {
     lake.outageRate = 0;
     LoadLine last =
         isLone || bitmaps ? lines.getFirst() : LoadLine.of("a=z --revision 99 --overwrite");
+    if (!new OutputFolder(lake.at("out")).earlierManifests().isEmpty()) {
+      var _ = Adoption.adopt(lake.at("out"), actors);
+    }
     if (!promises.deleted.isEmpty()) {
       promises.reopenedAt = Math.min(promises.reopenedAt, last.revision() - 1);
       var _ = new Forgetting(actors).reopen(lake.at("out/eu"), last.revision() - 1);
@@ -334,6 +356,15 @@ final class OverlappingRunsTest {
       assertThat(new Forgetting(actors).reopen(lake.at("out/eu"), promises.reopenedAt))
           .as("FORGOTTEN")
           .isOne();
+    }
+  }
+
+  private static void adopt(Lake lake) {
+    try {
+      var _ = Adoption.adopt(lake.at("out"), lake.actors);
+    } catch (PermacodeException | IOException refused) {
+      assertThat(refused)
+          .hasMessageFindingMatch("is busy|Run this again|has begun to|^/lake/out/.*json$");
     }
   }
 

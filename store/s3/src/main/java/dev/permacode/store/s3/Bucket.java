@@ -59,6 +59,9 @@ final class Bucket {
   private final Requests requests;
   private volatile boolean honoursIfNoneMatch;
 
+  /** A directory bucket takes no other prefix, and lists in no order. */
+  private volatile boolean listsOnlyFolders;
+
   Bucket(String name, Requests requests) {
     this.name = name;
     this.requests = requests;
@@ -122,6 +125,27 @@ final class Bucket {
   }
 
   private List<Map.Entry<String, Status>> list(
+      String prefix, @Nullable String delimiter, int enough) throws IOException {
+    String folder = prefix.substring(0, prefix.lastIndexOf('/') + 1);
+    if (folder.equals(prefix)) {
+      return pages(prefix, delimiter, enough);
+    } else if (!listsOnlyFolders) {
+      try {
+        return pages(prefix, delimiter, enough);
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() != BAD_REQUEST) {
+          throw e;
+        }
+      }
+    }
+    List<Map.Entry<String, Status>> entries = pages(folder, "/", Integer.MAX_VALUE);
+    listsOnlyFolders = true;
+    entries.removeIf(entry -> !entry.getKey().startsWith(prefix));
+    entries.sort(Map.Entry.comparingByKey());
+    return entries;
+  }
+
+  private List<Map.Entry<String, Status>> pages(
       String prefix, @Nullable String delimiter, int enough) throws IOException {
     List<Map.Entry<String, Status>> entries = new ArrayList<>();
     ListObjectsV2Request.Builder request =
@@ -281,8 +305,11 @@ final class Bucket {
     return PutObjectRequest.builder().bucket(name).key(key).contentMD5(md5(bytes, bytes.length));
   }
 
-  /** A bucket with Object Lock takes no write without it. */
-  private static String md5(byte[] bytes, int length) {
+  /** A bucket with Object Lock takes no write without it, and a directory bucket none with it. */
+  private @Nullable String md5(byte[] bytes, int length) {
+    if (name.endsWith("--x-s3")) {
+      return null;
+    }
     return FunctionalUtils.invokeSafely(
         () -> Md5Utils.md5AsBase64(new ByteArrayInputStream(bytes, 0, length)));
   }

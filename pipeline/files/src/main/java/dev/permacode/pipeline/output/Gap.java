@@ -1,0 +1,49 @@
+package dev.permacode.pipeline.output;
+
+import static dev.permacode.pipeline.output.Request.Option.APPEND;
+
+import dev.permacode.pipeline.input.Floors;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import java.io.IOException;
+import java.util.List;
+
+/** Tells whether readers of a folder must wait for the rows of a run that it refuses. */
+record Gap(OutputFolder top, Request request, List<InputFile> inputs) {
+  /** Whether it is a new hour, and not a straggler, or a slip that must not stop a sound folder. */
+  boolean isLeft() throws IOException {
+    if (!request.addsRows()) {
+      return false;
+    } else if (top.lastNumber() == 0) {
+      return isEmpty() || hasANewPartition();
+    }
+    return !Floors.isSummedUp(top)
+        && (request.has(APPEND) ? !top.hasEverHad(request.revision().idDigest()) : isOnlyVisited());
+  }
+
+  private boolean isEmpty() throws IOException {
+    return top.location().names().stream().allMatch(OutputFolder::isBookkeeping);
+  }
+
+  private boolean hasANewPartition() throws IOException {
+    Floors floors = new Floors();
+    for (String below :
+        inputs.stream().map(file -> Manifest.folderOf(file.name())).distinct().toList()) {
+      OutputFolder folder = Destinations.folderAt(top.location(), below);
+      if (!below.isEmpty()
+          && Names.dataIn(folder).isEmpty()
+          && floors.closing(folder.location(), folder.head().state()).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it has a log only because a run further up has left a manifest with no files. */
+  private boolean isOnlyVisited() throws IOException {
+    return isEmpty()
+        && top.head().state().owner().isPresent()
+        && !top.anyEntry(entry -> !entry.files().isEmpty() || !entry.isOfARun());
+  }
+}

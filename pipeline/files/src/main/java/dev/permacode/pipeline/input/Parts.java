@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a load of several parts has all of them, in whichever folders are read. */
@@ -67,6 +68,34 @@ final class Parts {
     }
     for (List<Placed> load : parts.loads.values()) {
       parts.check(load, reader);
+    }
+    for (var inFolder : manifests.entrySet()) {
+      parts.checkPartition(inFolder.getKey(), inFolder.getValue());
+    }
+  }
+
+  /** A part publishes in its DIR first, and that manifest names the folders that follow. */
+  private void checkPartition(Location folder, List<Manifest> found) {
+    Set<ManifestName> names =
+        found.stream()
+            .filter(it -> it.place() instanceof Manifest.Revised)
+            .map(it -> it.name(false))
+            .collect(Collectors.toSet());
+    Set<String> checked = new HashSet<>();
+    for (Manifest manifest : found) {
+      if (manifest.job().parts() > 1
+          && manifest.place() instanceof Manifest.Revised place
+          && checked.add(manifest.job().partKey(0))) {
+        for (Placed part : loads.getOrDefault(manifest.job().partKey(0), List.of())) {
+          if (part.manifest.place() instanceof Manifest.Revised home
+              && home.revision().equals(place.revision())
+              && home.folders().contains(place.below())
+              && part.folder.equals(topOf(folder, place.below()))
+              && !names.contains(part.manifest.name(false))) {
+            throw Outputs.incomplete(folder, part.manifest.job() + " has not finished writing");
+          }
+        }
+      }
     }
   }
 

@@ -19,7 +19,9 @@ record Gap(OutputFolder top, Request request, List<InputFile> inputs) {
       return isEmpty() || hasANewPartition();
     }
     return !Floors.isSummedUp(top)
-        && (request.has(APPEND) ? !top.hasEverHad(request.revision().idDigest()) : isOnlyVisited());
+        && (request.has(APPEND)
+            ? !top.hasEverHad(request.revision().idDigest())
+            : top.head().state().isClosed() || isOnlyVisited());
   }
 
   private boolean isEmpty() throws IOException {

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.UUID;
@@ -97,5 +98,15 @@ final class AdoptionTest extends OneLake {
     assertUnreadable("out/eu", "part 1/2");
     assertThat(Adoption.adopt(lake.at("out")).revision()).isEqualTo(2);
     assertUnreadable("out/eu", "part 1/2");
+  }
+
+  @Test
+  void forgettingANoteDoesNotMakeAFolderPassForAdopted() throws IOException {
+    failAtCommit("b");
+    earlierLoad("h1", "a");
+    assertThatThrownBy(this::forgetNotes).hasMessageContaining("permacode adopt");
+    adopt();
+    forgetNotes();
+    assertHolds("a");
   }
 }

@@ -129,13 +129,15 @@ final class FloorsTest extends OneLake {
     load(before);
     load(hour + revision);
     deleteAndForget("out/eu");
-    refuse(hour + revision, "forgotten", "forget /lake/out/eu --reopen " + (revision + 1));
     refuse("eu/a us/b --revision 2 --overwrite", "forgotten", "--reopen 3");
+    assertThat(lake.alone(LoadLine.of(hour + revision)))
+        .contains("forget /lake/out/eu --reopen " + (revision + 1));
     assertHolds("us/b");
     assertThat(forgetting.reopen(lake.at("out"), revision + 1)).isOne();
     assertThat(forgetting.reopen(lake.at("out"), revision + 1)).isZero();
-    refuse(hour + revision, "at revision " + (revision + 1));
+    assertUnreadable("out", "out/eu");
     load("a --out out/eu --revision " + (revision + 1));
+    refuse(hour + revision, "at revision " + (revision + 1));
     assertHolds("eu/a us/b");
   }
 
@@ -218,7 +220,7 @@ final class FloorsTest extends OneLake {
     store.objects.replaceAll(
         (_, text) -> new String(text, UTF_8).replace(",\"forgotten\":true", "").getBytes(UTF_8));
     assertThat(forgetting.deleted(lake.at("out"))).isOne();
-    refuse("a --out out/eu --revision 3", "--reopen");
+    assertThat(lake.alone(LoadLine.of("a --out out/eu --revision 3"))).contains("--reopen");
     assertThat(forgetting.reopen(lake.at("out"), 4)).isOne();
     assertThat(forgetting.deleted(lake.at("out"))).isZero();
   }

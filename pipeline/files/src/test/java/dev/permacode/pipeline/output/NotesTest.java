@@ -218,4 +218,16 @@ final class NotesTest extends OneLake {
     load("eu/a us/b");
     assertHolds("eu/a us/b");
   }
+
+  @Test
+  void aPartitionMissesAPartWhoseNoteThereWasForgotten() throws IOException {
+    List<Lake.Run> parts = lake.start(LoadLine.of("eu/a eu/b --id h --parts 2"));
+    stallAfter(parts.getFirst().actor, "create .*/open/.*_1_h");
+    assertThat(parts.getFirst().actor.step(1)).isTrue();
+    assertThat(finish(parts.getLast())).isEmpty();
+    stallAfter(parts.getFirst().actor, "publish /lake/out/_permacode-.*");
+    parts.getFirst().actor.kill();
+    delete("out/eu/_permacode/open/");
+    assertUnreadable("out/eu", "part 0/2");
+  }
 }

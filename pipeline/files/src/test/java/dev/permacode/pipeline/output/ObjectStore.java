@@ -176,6 +176,17 @@ final class ObjectStore {
     @Override
     public void flush() {}
 
+    /** The store's own differs in each process, and so would the order of a seed's requests. */
+    @Override
+    public int hashCode() {
+      return key.hashCode();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key that && store.equals(that.store) && key.equals(that.key);
+    }
+
     @Override
     public String toString() {
       return key;

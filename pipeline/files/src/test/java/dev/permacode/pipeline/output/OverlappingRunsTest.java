@@ -376,7 +376,8 @@ final class OverlappingRunsTest {
           .hasMessageFindingMatch(
               unreliable == null
                   ? "has begun to (publish|replace)"
-                  : "has begun to|still has files|is busy|Run this again|Another run|--revision|^/lake/out/eu/_|can't be written");
+                  : "has begun to|still has files|is busy|Run this again|Another run|--revision|^/lake/out/eu/_|can't be written"
+                      + (adopts ? "|permacode adopt" : ""));
     }
   }
 

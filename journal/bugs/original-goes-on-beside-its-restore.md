@@ -15,7 +15,7 @@ What it has committed meanwhile is never confirmed, shown or written. If the oth
 | Stop for any version that only the other has | A rehearsal of long ago would stop production at the upgrade. One that is behind stops itself. |
 | Judge by the newest of its own entries | That may be from a leader who died before its second listing. The oldest is safe. |
 
-The first form left voters showing the version of such an entry. Its own test found that.
+The first form left voters showing the version of such an entry. Its own test found that. It also let the original be resumed without the restore's rule or erasures, which a tester found (`failback-forgets-the-restores-rule`).
 
 **Test.** `RivalsTest`. `witness.pml` does not model it.
 

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo.State;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,21 @@ class RivalsTest extends OperatedCluster {
     assertThat(load(IDS, "date")).isEqualTo(3);
     assertThat(scene.finish(standby.start(it -> load(it, IDS, "cherry"))))
         .isCompletedExceptionally();
+  }
+
+  @Test
+  void itAnswersForTheRestoresRuleAndErasures() {
+    standby.call(it -> it.resume(IDS, 2));
+    standby.call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
+    standby.call(it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})));
+
+    assertThat(failure(Kind.INVALID, it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false)))
+        .contains("--max-new 5");
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
+
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 
   @Test

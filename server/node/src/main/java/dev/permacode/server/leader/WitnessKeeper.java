@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Keeps the witness up with the catalog, and holds back what may not be told until it is. One task
@@ -283,9 +284,10 @@ final class WitnessKeeper {
   }
 
   /** By the last check: the last of each of its histories. */
-  List<AlteredRule> rulesOf(long dictionary) {
-    return round.judged().stream()
-        .filter(it -> it.dictionary() == dictionary)
+  List<AlteredRule> rulesOf(DictionarySpec spec) {
+    return Stream.concat(
+            round.judged().stream().filter(it -> it.dictionary() == spec.id()),
+            round.successors().stream().filter(it -> it.origin() == spec.origin()))
         .map(it -> it.rule().toAlteredRule())
         .toList();
   }
@@ -367,6 +369,7 @@ final class WitnessKeeper {
   /** As in {@link LostErasures#newest}. Other clusters count for a restore, until it is resumed. */
   long newestErasure(DictionarySpec spec, boolean isFreshRestore) {
     List<WitnessEntry.Reached> witnessed = new ArrayList<>(round.carried());
+    witnessed.addAll(round.successors());
     WitnessFiles files = witness.files().orElse(null);
     if (files != null && isFreshRestore) {
       files

@@ -57,6 +57,7 @@ final class WitnessRound {
 
   private volatile Map<Long, Fork> forks = Map.of();
   private volatile List<Reached> judged = List.of();
+  private volatile List<Reached> successors = List.of();
   private volatile boolean isWriting;
 
   WitnessRound(Office office, Sightings sightings, Witness witness) {
@@ -228,6 +229,7 @@ final class WitnessRound {
     rivals.forks().forEach((dictionary, fork) -> found.merge(dictionary, fork, Fork::orWorse));
     forks = found;
     judged = seen;
+    successors = rivals.successors();
     List<Reached> lost = lastOfEach(seen.stream().filter(standing::lacks));
     Set<Long> carried = contents.goneWhole();
     // The other dictionaries have been resumed since a whole one was first missed.
@@ -347,6 +349,10 @@ final class WitnessRound {
 
   List<Reached> judged() {
     return judged;
+  }
+
+  List<Reached> successors() {
+    return successors;
   }
 
   List<Reached> carried() {

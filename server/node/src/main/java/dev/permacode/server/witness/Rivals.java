@@ -85,6 +85,11 @@ public final class Rivals {
         .toList();
   }
 
+  /** The records of those that have taken over. A resume answers for their rules and erasures. */
+  public List<Reached> successors() {
+    return all().stream().filter(Rival::hasTakenOver).map(Rival::theirs).toList();
+  }
+
   /** By dictionary, where it has committed codes that must not be confirmed. */
   public Map<Long, Fork> forks() {
     Map<Long, Fork> forks = new LinkedHashMap<>();

@@ -9,6 +9,9 @@
 **Fix:** From format 5 on, the catalog keeps a digest of such a text in lower case, and which of its characters were capitals (`SealedText`). Rivals compare as before, and a message gets the text from the input's own value.
 The plan was a keyed digest, but the seed lies in the same files, so a key would hide nothing. `upgrade` seals what is there, and each voter then replaces its log by a snapshot.
 
+An independent tester (a model) then found two gaps. Before the upgrade, the survey that `erase` makes of a dictionary of bytes stored such texts; it now leaves them out. And a backup's old manifests kept them, so the first run
+after the upgrade writes a backup with erasures afresh.
+
 **Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/erased-name-stays-in-the-catalog.sh). `StoredClusterTest` covers the upgrade.
 
-**Cost:** Once the cluster is upgraded, a client of 0.5.0 that encodes a prefix or domain in a second case gets misses instead of a refusal. Its loads are still refused.
+**Cost:** Once the cluster is upgraded, a client of 0.5.0 that encodes a prefix or domain in a second case gets misses instead of a refusal. Its loads are still refused. It could be made to read every string at each miss instead, which would stop sound jobs, so clients are to be upgraded first.

@@ -164,6 +164,12 @@ class SecurityTest {
       as(cluster, "load-2").run("load", "d", values("ids.txt", "id-", 10)).succeeded();
 
       cluster.stop().succeeded();
+      Cli.in(cluster.folder())
+          .launchedBy("bash", "-c", "truncate --size=-40 node-0/withdrawn-*")
+          .run()
+          .succeeded();
+      cluster.start().succeeded();
+      cluster.stop().succeeded();
       Files.write(credential(cluster, "node"), withNoList);
       cluster.start().succeeded();
       nobody.run("versions", "d", "--credential", "leaked.pem").failed(1, "has been withdrawn");

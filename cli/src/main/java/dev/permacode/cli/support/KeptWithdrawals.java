@@ -3,6 +3,7 @@ package dev.permacode.cli.support;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.permacode.core.FileErrors;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Credential;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
@@ -28,8 +29,18 @@ public final class KeptWithdrawals {
     Credential merged = given;
     for (String name : kept.list(prefix).keySet()) {
       Path file = folder.resolve(name);
-      Credential more = merged.withWithdrawals(Files.readString(file, ISO_8859_1), file.toString());
-      merged = more.withdrawnCount() > merged.withdrawnCount() ? more : merged;
+      try {
+        Credential more =
+            merged.withWithdrawals(Files.readString(file, ISO_8859_1), file.toString());
+        merged = more.withdrawnCount() > merged.withdrawnCount() ? more : merged;
+      } catch (PermacodeException damaged) {
+        if (given.withdrawalLists().isEmpty()) {
+          throw PermacodeException.invalid(
+              file
+                  + " is damaged, and the credential has no list of withdrawn ones. Append the authority's withdrawn.crl to the credential.");
+        }
+        Files.deleteIfExists(file);
+      }
     }
     for (String list : given.withdrawalLists()) {
       byte[] bytes = list.getBytes(ISO_8859_1);

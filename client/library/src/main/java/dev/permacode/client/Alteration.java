@@ -71,7 +71,7 @@ final class Alteration {
         throw CatalogRequest.Alter.wouldMissErasedIds(shardMap.spec.name(), rule.kind());
       }
       if (locksStrays) {
-        fitted = new ValueReader(fitted, opened.lookups, now.lineage()).withLockedStrays();
+        fitted = withLockedStrays(fitted, now);
       }
       now =
           opened.ask(
@@ -92,6 +92,15 @@ final class Alteration {
       commitVersionUnder(now.values().rule(), now.lineage().head().version());
     }
     return now.values().rule();
+  }
+
+  private Rule withLockedStrays(Rule rule, Reply.Versions now) {
+    try {
+      return new ValueReader(rule, opened.lookups, now.lineage()).withLockedStrays();
+    } catch (PermacodeException mayNotDecode) {
+      mayNotDecode.rethrowUnless(PermacodeException.Kind.DENIED);
+      return rule;
+    }
   }
 
   /** Readers go by a version's own rule, so the new one reaches them only with a version. */

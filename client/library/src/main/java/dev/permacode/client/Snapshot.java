@@ -198,7 +198,8 @@ public final class Snapshot {
               new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
               all.updateAndGet(soFar -> soFar.plus(found));
             });
-    Spellings held = before.spellings().plus(all.get().all()).withScanned(count());
+    Spellings news = before.rule().kindGiven() ? all.get().unquoted() : all.get();
+    Spellings held = before.spellings().plus(news.all()).withScanned(count());
     if (endOfErased > before.surveyed()) {
       held = held.plus(spellingsOfErased(endOfErased).all());
     }

@@ -53,6 +53,11 @@ public record Spellings(@Tag(1) List<Spelling> all) {
             > Spelling.MOST_DOMAINS;
   }
 
+  /** Without prefixes and domains, which matter only where no kind is given. */
+  public Spellings unquoted() {
+    return new Spellings(all.stream().filter(each -> !each.quotesAValue()).toList());
+  }
+
   /** With no readable part of any value. */
   public Spellings sealed() {
     return new Spellings(all.stream().map(Spelling::sealed).toList());

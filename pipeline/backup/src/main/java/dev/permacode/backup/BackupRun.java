@@ -83,7 +83,9 @@ public final class BackupRun {
 
     Records news = recordsAfter(last.map(it -> it.head().version()).orElse(0L), head);
     int runWithHead = run;
-    if (last.isPresent() && news.versions().stream().anyMatch(it -> it.erased().isPresent())) {
+    if (last.isPresent()
+        && (news.versions().stream().anyMatch(it -> it.erased().isPresent())
+            || mayQuoteErasedValues(last.get()))) {
       // A few thousand erased values are in nearly every file.
       write(Optional.empty(), recordsAfter(0, head), head, watcher);
     } else if (last.isEmpty() || !news.versions().isEmpty() || news.hasOtherRules(last.get())) {
@@ -94,6 +96,21 @@ public final class BackupRun {
     folder.requireKept(runWithHead);
     context.ask(new CatalogRequest.NoteBackup(spec.id()));
     return Summary.of(spec, head, strings, bytes);
+  }
+
+  /** Format 4, whose blocks have no keys, left prefixes and domains in its manifests. */
+  private boolean mayQuoteErasedValues(BackupManifest last) {
+    if (shardMap.topology().level() < 5 || hasKeys(last)) {
+      return false;
+    }
+    BackupManifest first = folder.manifest(last.firstRun());
+    return !hasKeys(first) && folder.versionsOf(first).anyMatch(it -> it.erased().isPresent());
+  }
+
+  private static boolean hasKeys(BackupManifest run) {
+    return run.parts().stream()
+        .flatMap(it -> it.blocks().stream())
+        .anyMatch(it -> !it.key().isEmpty());
   }
 
   private Records recordsAfter(long version, Head head) {

@@ -14,6 +14,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.ValueKind;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,6 +131,21 @@ class ErasedIdsTest {
 
     assertThat(ids.load(LoadOptions.defaults().withReading(integers), of("042")).codes().array())
         .isEqualTo(code.array());
+  }
+
+  @Test
+  void anErasureFromADictionaryOfBytesRecordsNoPrefix() {
+    Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "Zoe_Quill7");
+    erase(ids.latest(), "Zoe_Quill7");
+    assertThat(
+            client
+                .context()
+                .ask(new CatalogRequest.Latest(ids.id(), false, 0, ""))
+                .values()
+                .spellings()
+                .all())
+        .isNotEmpty()
+        .noneMatch(it -> it.style() == Spelling.Style.PREFIX);
   }
 
   @Test

@@ -41,6 +41,7 @@ bit in every byte.
 A list that is gone whole still looks like none. Writing it first in the file would make every cut destroy the key or a certificate too,
 and curl and pyarrow both took such a file. But pyarrow 23.0.1 then died of a corrupt heap in 2 runs of 17, and in none of 17 with the
 usual order. The cause was not traced, and appending `withdrawn.crl` has the same gap anyway, so the order stays.
+A later trial had no crash in 50 runs of each order, half of them with failed handshakes too.
 
 The docs had said to give clients the list, on the guess that OpenSSL and gRPC would read it from the PEM. Against a gateway started on
 a withdrawn credential, curl 7.88.1 with `--cacert read.pem` got 200, and pyarrow connected. With `--crlfile`, naming either

@@ -92,4 +92,16 @@ final class EraseTest extends Workbench {
     assertThat(run("encode", "gone.txt", "--out", "-").succeeded().out()).isEqualTo("5\n");
     run("load", "gone.txt").failed(1, "are held");
   }
+
+  @Test
+  void aPointThatMayMarkThousandsErasesNobody(TestCluster cluster) throws Exception {
+    create(cluster, new Model(), "--as", "integer");
+    run("load", write("ids.txt", List.of("12", "12000", "12345"))).succeeded();
+
+    run("erase", write("german.txt", List.of("12.345", "12.000")), "--confirm", dictionary)
+        .failed(1, "Row 2", "plain digits");
+    assertThat(committedLoads()).hasSize(1);
+    assertThat(run("erase", write("floats.txt", List.of("12.0", "12345.000")), "--dry-run").out())
+        .contains("Would erase 2 values");
+  }
 }

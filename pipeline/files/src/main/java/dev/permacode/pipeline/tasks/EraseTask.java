@@ -1,11 +1,14 @@
 package dev.permacode.pipeline.tasks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Erasure;
 import dev.permacode.client.Origin;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.strings.Codes;
@@ -20,6 +23,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Erases the values of a column from their dictionary. */
 public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Result> {
@@ -75,6 +79,8 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
 
   /** Looks for each cell as the rule reads it, and as it is written. */
   private static final class Search {
+    private static final Pattern THOUSANDS = Pattern.compile("\\D*[1-9]\\d{0,2}\\.000\\D*");
+
     final Set<Long> found = new HashSet<>();
     long rows;
     long notFound;
@@ -104,6 +110,9 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
       Codes read = asRead.find(cells);
       Codes written = asWritten.find(cells);
       for (int row = 0; row < cells.count(); row++) {
+        if (read.has(row) && !written.has(row)) {
+          refuseIfThousands(cells, row);
+        }
         if (!values.isNull(row) || invalid.get(row)) {
           found.addAll(List.of(read.array()[row], written.array()[row]));
           notFound += read.has(row) || written.has(row) ? 0 : 1;
@@ -112,6 +121,16 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
       found.remove(Codes.NONE);
       CatalogRequest.Erase.checkCount(found.size());
       rows += cells.count();
+    }
+
+    /** A load is stopped by such a cell's invalid neighbours, which an erasure passes over. */
+    private void refuseIfThousands(Strings cells, int row) {
+      String cell = new String(cells.bytes(), cells.start(row), cells.length(row), ISO_8859_1);
+      if (THOUSANDS.matcher(cell).matches()) {
+        throw PermacodeException.invalid(
+            "Row %d has a point before three zeros, as in 12.000, which may be 12 or 12000. Write the ids in plain digits."
+                .formatted(rows + row + 1));
+      }
     }
   }
 }

@@ -8,4 +8,4 @@
 
 **Fix:** A client now [confirms a name with the leader](cut-off-voter-gives-the-old-name.md), so the command is refused. A node that hears no leader reads the witness, and refuses such credentials for a dictionary that it shows as renamed or dropped. [One that hears neither](node-that-hears-nothing.md) can't know.
 
-**Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/cut-off-node-serves-a-renamed-dictionary.sh).
+**Test:** `MissedRenameTest`. `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/cut-off-node-serves-a-renamed-dictionary.sh).

@@ -5,6 +5,6 @@
 - **Cause:** Nothing was late until some batch had finished.
 - **Fix:** Workers report a count of the job's calls to the cluster and of the megabytes that the process has moved. The kernel counts the
   latter, so no phase is left out. Another worker redoes a batch whose count stands still, and the job fails once all have stood for `--timeout`.
-  With `--own-files` one such worker ends it. A reading part's heartbeats don't count as calls.
+  With `--own-files` one such worker ends it. A reading part's heartbeats count only if they report more rows: a tester (a model) showed that a tightly packed file moves too few bytes.
 - **Test:** `DispatchTest.soDoesOneThatHoldsTheOnlyBatch` and `aJobEndsIfNothingMovesOnAnyWorker`; `OwnFilesTest.aPartWhoseDiskHangsEndsTheLoad`.
 - **Cost:** Another job on that worker hides the stall while it runs.

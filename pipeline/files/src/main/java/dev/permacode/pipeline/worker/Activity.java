@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 
@@ -19,6 +22,7 @@ final class Activity implements Transport {
 
   private final Transport transport;
   private final LongAdder calls = new LongAdder();
+  private final Map<Long, Long> workByRun = new ConcurrentHashMap<>();
 
   Activity(Transport transport) {
     this.transport = transport;
@@ -48,20 +52,21 @@ final class Activity implements Transport {
 
   @Override
   public CompletableFuture<byte[]> call(Address to, List<byte[]> parts) {
-    if (!isReadersHeartbeat(parts)) {
+    if (!isIdleHeartbeat(parts)) {
       calls.increment();
     }
     return transport.call(to, parts);
   }
 
   /** A load sends them whether or not its reading gets anywhere. */
-  private static boolean isReadersHeartbeat(List<byte[]> parts) {
+  private boolean isIdleHeartbeat(List<byte[]> parts) {
     byte[] message = parts.getFirst();
     return parts.size() == 1
         && message.length <= LONGEST_HEARTBEAT_BYTES
         && message[0] == Envelope.SERVICE
         && Envelope.decode(message).request() instanceof CatalogRequest.Report report
-        && report.phase() == CatalogRequest.Phase.READING;
+        && report.phase() == CatalogRequest.Phase.READING
+        && Objects.equals(workByRun.put(report.writer().run(), report.work()), report.work());
   }
 
   @Override

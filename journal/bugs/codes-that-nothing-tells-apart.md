@@ -3,7 +3,7 @@
 - **Found by:** independent testers (models)
 - **How it showed:** Code 1 of a dictionary of devices decodes to the first user.
 - **Cause:** Codes are dense, so every dictionary has the same small ones. Only a mark says whose they are, and other programs drop or copy marks.
-- **Fix:** None is possible for the cases below. Each has a sound twin with the same bytes, which the manual promises to take. One neighbour was fixed: a Spark session that has only the
+- **Fix:** None is possible for the cases below, in which no values are beside the codes. Each has a sound twin with the same bytes, which the manual promises to take. One neighbour was fixed: a Spark session that has only the
   SQL functions now corrects the marks that it writes (`VerifiedChecks.aSessionThatHasOnlyTheFunctionsWritesNoMixtureUnderOneMark`).
 
 | The wrong codes | The sound twin | The test that is expected to fail |
@@ -13,7 +13,7 @@
 | Copied with ours by a Spark that runs none of our code | Its copy of ours alone | `VerifiedChecks.aMixtureThatPlainSparkHasCopiedIsRefused` |
 | In Python, under our mark and seal, and equal to the sealed codes in every row | The table that the call gave | `PythonPackageTest.anotherDictionarysCodesAreRefusedEvenIfTheyEqualOurs` |
 
-Two partial checks were weighed, and not built:
+A file's count of rows beside its mark would show a join, but not a join that is then filtered, and would refuse every sound compaction. It was not built.
 
-- **A file's count of rows beside its mark** would show a join, but not a join that is then filtered. It would refuse every sound compaction.
-- **The values beside the codes** do tell, where a file has them. Python's `decode` and `permacode mark` check those. The command's `decode` and Spark's don't, and `bitmap` has no cluster to ask.
+**Open, and not yet tried:** the values beside the codes do tell, where a file has them. Python's `decode` and `permacode mark` check those. The command's `decode` and Spark's don't, and `bitmap` has no
+cluster to ask. `SameBytesTest.soAreThoseBesideValuesThatTheyDoNotStandFor` is expected to fail.

@@ -13,6 +13,7 @@
   `aReplacementWithTheSameTimeIsRefused`.
 - **Cost:** A task reads each of its footers up to three more times. Behind a shuffle, every executor lists every folder. Each task carries 24 bytes a file. A frame must be read again after its files
   are replaced or deleted, even by sound ones.
-- **What stays:** A replacement with the same time and length, for rows that a cache, a broadcast or a shuffle holds. Name, time and length are all that Spark keeps of a file that it has read, so a cache of
-  the old file and one of the new are alike. `aReplacementWithTheSameTimeVouchesForNoCachedRows` is expected to fail. A shuffle that runs after the inspection could be checked by footers, but
-  every executor would open every file, so it is not. A `foreach` may act on later rows of a task before the check at its end fails it.
+- **What stays:** A replacement with the same time and length, for rows that a cache, a broadcast or a shuffle holds at the inspection. Name, time and length are all that Spark keeps of a file that it has read, so a cache of
+  the old file and one of the new are alike. `aReplacementWithTheSameTimeVouchesForNoCachedRows` is expected to fail.
+- **Open:** A shuffle that runs after the inspection could be checked by footers, if every executor opened every file, or the scan's own tasks did the check. Neither has been tried.
+  `aReplacementWithTheSameTimeIsRefusedBehindAShuffle` is expected to fail. A `foreach` may act on later rows of a task before the check at its end fails it.

@@ -8,4 +8,5 @@
 - **Test:** `MergeChecks`. `CountChecks` puts the same random questions to sets of strings, `count`, Spark SQL and ClickHouse.
 - **Cost:** A job over the footers of each such scan, when the query is planned, so also for `explain`. A `GROUP BY` that keeps two dictionaries apart is refused too, as by `count`.
 - **What stays:** ClickHouse runs none of our code, and Trino gives a function only cells. Portable Roaring has no field for a mark, so the set of code 1 is the same bytes in every dictionary.
-  `OtherEnginesTest.clickHouseDoesNotMergeTwoDictionariesTables` is expected to fail. In Spark, sets with no mark or off those paths, as in Delta, pass too.
+  `OtherEnginesTest.clickHouseDoesNotMergeTwoDictionariesTables` is expected to fail.
+- **Open, and not yet tried:** Spark could mark the bitmaps that it writes (`MergeChecks.soAreThoseThatSparkHasWritten` is expected to fail). Sets off those paths, as in Delta, pass too.

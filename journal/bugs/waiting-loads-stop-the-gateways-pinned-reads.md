@@ -9,4 +9,4 @@
 - **Cost:** Each call spills sooner, by two parts in `--calls` + 2, to leave memory for the spares. While loads are stuck, reads run one at a time.
 - **Other dictionaries' loads** waited too. A second spare now takes a load of a dictionary that has no turn. A JSON call tells its dictionary only in its body, so it may hand that spare back,
   and wait with its body in the room for unread answers. Tests: `anotherDictionarysLoadsGoOnOverFlight` and `anotherDictionarysLoadsGoOnOverJson`.
-- **The limit:** Every load that runs holds memory, so turns are finite. Stuck loads of a second dictionary take that spare, and a third's then wait. So does a JSON load whose body finds no room.
+- **Open:** Every load that runs holds memory, so turns are finite. Stuck loads of a second dictionary take that spare, and a third's then wait (`TurnsTest` is expected to fail). So does a JSON load whose body finds no room.

@@ -70,6 +70,16 @@ final class SameBytesTest extends Workbench {
     expectRefusal(CODES, run("decode", "theirs.parquet", "--column=id_code", "--out=values"));
   }
 
+  /** Unlike the others, this file does tell. */
+  @Test
+  void soAreThoseBesideValuesThatTheyDoNotStandFor() throws Exception {
+    run("load", write("ours.txt", "ann\n")).succeeded();
+
+    expectRefusal(
+        CODES,
+        run("decode", write("theirs.csv", "id,id_code\nphone,1\n"), "--column=id_code", "--out=-"));
+  }
+
   @Test
   void aFileThatIsCutBetweenRowsIsRefused() throws Exception {
     String cut = bytesOf(write("whole.txt", List.of("ann", "bob", "eve"))).substring(0, 8);

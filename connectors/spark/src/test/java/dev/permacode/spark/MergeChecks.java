@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +56,22 @@ class MergeChecks extends Checks {
             "SELECT bitmap_count(bitmap_construct_agg(id_code)) FROM users")) {
       assertThat(spark.sql(sound).head().getLong(0)).as(sound).isOne();
     }
+  }
+
+  @Test
+  void soAreThoseThatSparkHasWritten(@TempDir Path folder) throws Exception {
+    for (String kind : List.of("users", "devices")) {
+      SparkDictionary.open(spark, client.create(kind + plain.name()).name())
+          .load(spark.sql("SELECT 'ann' AS id"), "id")
+          .frame()
+          .selectExpr("permacode_bitmap_agg(id_code) AS bitmap")
+          .write()
+          .parquet(folder + "/kind=" + kind);
+    }
+    var merged = spark.read().parquet(folder.toString()).selectExpr("permacode_union_agg(bitmap)");
+
+    KnownIssue.expectFailure(
+        "sql-merges-two-dictionaries", () -> assertThatThrownBy(merged::collectAsList));
   }
 
   private Executable refused(String reason, String... queries) {

@@ -225,6 +225,18 @@ class VerifiedChecks extends MarkChecks {
   }
 
   @Test
+  void aReplacementWithTheSameTimeIsRefusedBehindAShuffle() throws Exception {
+    Path file = folder.resolve("hour/a.parquet");
+    replace(file, ours, 1_000);
+    spark.conf().set("spark.sql.adaptive.enabled", false);
+    Dataset<Row> shuffled = spark.read().parquet(file.toString()).repartition(2);
+    JavaRDD<Row> kept = snapshot.decode(shuffled, "id_code").javaRDD();
+    replace(file, theirs, 1_000);
+
+    KnownIssue.expectFailure("spark-checks-marks-only-once", () -> assertThatThrownBy(kept::count));
+  }
+
+  @Test
   void aSessionThatHasOnlyTheFunctionsWritesNoMixtureUnderOneMark() {
     SparkSession unopened = newlyBegun();
     SqlFunctions.register(unopened);

@@ -14,4 +14,5 @@ after the upgrade writes a backup with erasures afresh.
 
 **Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/erased-name-stays-in-the-catalog.sh). `StoredClusterTest` covers the upgrade.
 
-**Cost:** Once the cluster is upgraded, a client of 0.5.0 that encodes a prefix or domain in a second case gets misses instead of a refusal. Its loads are still refused. It could be made to read every string at each miss instead, which would stop sound jobs, so clients are to be upgraded first.
+**Cost:** A reader of 0.5.0 sees no rival in a digest, and the same tester saw it take `USER_17` for a miss. It is now told that nothing was scanned, and so reads every string of such a dictionary before it believes a miss
+(`ErasedIdsTest.aReaderThatKnowsNoSealedSpellingsIsLeftToSurvey`).

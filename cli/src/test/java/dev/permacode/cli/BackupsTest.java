@@ -2,8 +2,10 @@ package dev.permacode.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.backup.Backup;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
+import dev.permacode.store.LocalFile;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** Backups and restores, as docs/backups.md tells of them. */
@@ -76,10 +79,10 @@ final class BackupsTest extends Workbench {
       run("resume").succeeded();
       loadDay("monday", "bob", "cy", secret);
       run("backup", "--to", "b").succeeded();
-      List<String> withTheSecret = filesIn("b").stream().filter(it -> it.startsWith("0")).toList();
+      assertThat(bytesOf("b")).contains(secret);
       run("erase", write("gone.txt", List.of(secret)), "--confirm", dictionary).succeeded();
       run("backup", "--to", "b").succeeded();
-      assertThat(filesIn("b")).doesNotContainAnyElementsOf(withTheSecret);
+
       assertThat(bytesOf("b")).doesNotContain(secret);
       loadDay("tuesday", "cy", "dee", "eve");
     }
@@ -150,6 +153,9 @@ final class BackupsTest extends Workbench {
       all.append(
           Files.readString(folder.resolve(backup).resolve(file), StandardCharsets.ISO_8859_1));
     }
+    Backup.open(new LocalFile(folder.resolve(backup)), OptionalLong.empty())
+        .plainBlocks()
+        .forEach(block -> all.append(new String(block, StandardCharsets.ISO_8859_1)));
     return all.toString();
   }
 

@@ -66,7 +66,7 @@ public final class Import implements AutoCloseable {
     this.lookups = lookups;
     this.base = base;
     this.reading = reading;
-    this.snapshot = new Snapshot(shardMap, lookups, base.lineage(), base.values(), reading);
+    this.snapshot = new Snapshot(shardMap, lookups, base.lineage(), base.state(), reading);
     this.intake = snapshot.newIntake(true);
     this.workspace = new Workspace(shardMap);
     this.byValue = new ByValue(workspace, lookups, base.lineage(), faults);
@@ -199,7 +199,7 @@ public final class Import implements AutoCloseable {
       Spellings held =
           (intake.needsSpellings() ? snapshot.survey() : Optional.<CatalogRequest.Survey>empty())
               .map(CatalogRequest.Survey::spellings)
-              .orElse(base.values().spellings());
+              .orElse(base.state().spellings());
       Optional<String> refusal =
           new Ruling(shardMap.spec.name(), base.values().rule(), held, tally(), pairs.plan.count())
               .onLoad();

@@ -213,7 +213,7 @@ public final class Snapshot {
         shardMap
             .context
             .ask(new CatalogRequest.ListVersions(shardMap.spec.id(), version(), version(), ""))
-            .values();
+            .state();
     return now.surveyed() >= endOfErased ? now.spellings() : Spellings.OF_ERASED_UNREAD;
   }
 
@@ -449,7 +449,7 @@ public final class Snapshot {
     if (!now.lineage().contains(head)) {
       throw head.notInThisHistory();
     }
-    return new Snapshot(shardMap, lookups, now.lineage(), now.values(), Reading.EXACT)
+    return new Snapshot(shardMap, lookups, now.lineage(), now.state(), Reading.EXACT)
         .eraseAsNewest(distinct);
   }
 

@@ -107,12 +107,21 @@ public final class Backup {
     return folder.location();
   }
 
+  long erasures() {
+    return laterErasures + versions.stream().filter(it -> it.erased().isPresent()).count();
+  }
+
   long strings() {
     return shards.stream().mapToLong(Segments::count).sum();
   }
 
   private byte[] read(Placed placed) {
     return folder.block(placed.part(), placed.offset(), placed.block());
+  }
+
+  /** Every block, decrypted, for a search for erased bytes. */
+  public Stream<byte[]> plainBlocks() {
+    return blocks.stream().flatMap(shard -> shard.values().stream()).map(this::read);
   }
 
   /** The block that has this code's string. */

@@ -83,7 +83,9 @@ public final class RestoreRun {
     DictionarySpec spec = backup.spec.restoredAs(id, name, replicas);
     byte[] rules = backup.rules.frame();
     Topology topology =
-        context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules, eraseAgain));
+        context.ask(
+            new CatalogRequest.BeginRestore(
+                spec, backup.head, rules, eraseAgain, backup.erasures()));
     ShardMap shardMap = new ShardMap(context, topology);
     if (backup.laterErasures != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
       throw new PermacodeException(

@@ -10,6 +10,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
@@ -141,7 +142,7 @@ class ErasedIdsTest {
             client
                 .context()
                 .ask(new CatalogRequest.Latest(ids.id(), false, 0, ""))
-                .values()
+                .state()
                 .spellings()
                 .all())
         .isNotEmpty()
@@ -181,5 +182,13 @@ class ErasedIdsTest {
 
     assertThatThrownBy(() -> client.context().ask(late)).hasMessageContaining("Nothing was erased");
     assertThat(ids.latest().decode(code).text(0)).isEqualTo("+42");
+  }
+
+  @Test
+  void aReaderThatKnowsNoSealedSpellingsIsLeftToSurvey() {
+    Dictionary ids = holding(Rule.DEFAULT, "user_17");
+    Reply.Versions told = client.context().ask(new CatalogRequest.Latest(ids.id(), false, 0, ""));
+    assertThat(told.values().spellings().scanned()).isZero();
+    assertThat(told.state().spellings().scanned()).isOne();
   }
 }

@@ -10,12 +10,15 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.records.BackupManifest;
+import dev.permacode.records.Frame;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.testkit.KnownIssue;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +66,17 @@ class LostErasuresTest extends OperatedCluster {
     restoreToEraseAgain();
     call(it -> it.resume(IDS));
     erase("ann");
+  }
+
+  @Test
+  void aHeldRestoresOwnErasureDoesNotPassForALaterOneOfItsOriginal() throws Exception {
+    backUp(IDS);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    erase("bob");
+    backUp(IDS);
+    byte[] manifest = Files.readAllBytes(backup.resolve("00000002.manifest"));
+    assertThat(Frame.decode(BackupManifest.class, manifest, "It").rules().erasedMillis()).isOne();
   }
 
   @Test

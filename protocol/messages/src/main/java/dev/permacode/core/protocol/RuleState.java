@@ -19,4 +19,8 @@ public record RuleState(
   public RuleState withRule(Rule value) {
     return new RuleState(value, revision, spellings, surveyed);
   }
+
+  RuleState withSpellings(Spellings value) {
+    return new RuleState(rule, revision, value, surveyed);
+  }
 }

@@ -76,7 +76,7 @@ final class Commands {
   private void upgrade(int level) {
     state.topology = Topologies.upgrade(state.topology, level);
     if (level == 5) {
-      state.logs.values().forEach(log -> log.rules.sealSpellings());
+      state.logs.values().forEach(log -> log.rules.upgrade(log.erasures.size()));
       state.logQuotesValues = true;
     }
   }

@@ -7,7 +7,6 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Dropped;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.WitnessEntry.Reached;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -30,22 +29,23 @@ public final class LostErasures {
 
   public static void requireWord(CatalogRequest.Resume word, AlteredRule own, long newest) {
     if (newest > own.erasedMillis() && !word.eraseAgain()) {
-      throw refusal("'" + word.name() + "'", newest, "");
+      throw refusal("'" + word.name() + "'", "");
     }
   }
 
   /** The backup's, which from now on answer for the newest erasure. */
   public static RuleRecord rulesToRestore(
       CatalogRequest.BeginRestore word, RuleRecord rules, long newest) {
-    if (newest > rules.erasedMillis() && !word.eraseAgain()) {
-      throw refusal("The backup", newest, " Restore a later one, if there is one.");
+    if (newest > Math.max(rules.erasedMillis(), word.erasures()) && !word.eraseAgain()) {
+      throw refusal("The backup", " Restore a later one, if there is one.");
     }
-    return rules.withErasedMillis(Math.max(newest, rules.erasedMillis()));
+    return rules.withErasedMillis(
+        Math.max(newest, Math.max(rules.erasedMillis(), word.erasures())));
   }
 
-  private static PermacodeException refusal(String lacking, long millis, String advice) {
+  private static PermacodeException refusal(String lacking, String advice) {
     return PermacodeException.invalid(
-        "%s lacks the erasure of %s, and perhaps earlier ones, so their values would be back.%s To go on, add --erase-again, and then repeat those erasures."
-            .formatted(lacking, Instant.ofEpochSecond(millis / 1000), advice));
+        "%s lacks one or more later erasures, so their values would be back.%s To go on, add --erase-again, and then repeat those erasures."
+            .formatted(lacking, advice));
   }
 }

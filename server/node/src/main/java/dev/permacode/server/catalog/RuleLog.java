@@ -106,12 +106,17 @@ final class RuleLog {
     }
   }
 
-  /** It rises with each erasure, whatever the clocks do. */
+  /**
+   * It rises with each erasure, whatever the clocks do. A held restore's must not pass for its
+   * original's.
+   */
   void noteErasure(long millis) {
-    erasedMillis = Math.max(erasedMillis + 1, millis);
+    erasedMillis = Math.max(erasedMillis + 1, restored.isPresent() ? 0 : millis);
   }
 
-  void sealSpellings() {
+  /** Format 4 kept no time for its erasures, so their number stands for one. */
+  void upgrade(int erasures) {
+    erasedMillis = Math.max(erasedMillis, erasures);
     spellings = spellings.sealed();
   }
 

@@ -77,7 +77,10 @@ final class Restores {
     return new Command.BeginRestore(
         new Command.Create(layout),
         StoredHead.of(request.target()),
-        LostErasures.rulesToRestore(request, rules, newestErasure).withSpellings(catalog::toStore));
+        (catalog.mayUseFormat(5)
+                ? LostErasures.rulesToRestore(request, rules, newestErasure)
+                : rules)
+            .withSpellings(catalog::toStore));
   }
 
   Reply.Restoring proceed(CatalogRequest.ContinueRestore request) {

@@ -34,6 +34,11 @@ In [one small run](import.md#numbers), beside an hour's load, 10,000 of 18 milli
 A rewrite used to unpack and pack every block that held an erased string, which is most of them. In a block of one shape, the strings between tombstones now stay packed. Its own gain was not measured.
 In one later run of the same kind, 10,000 of 22.5 million imported values were hidden after 2.1 s and gone after 12.8. Under a profiler, the command's own samples were mostly its JVM starting, with no cache of classes.
 
+## On real disks
+
+The fault check's trial `erasing` searches the next backup, with its keys, and every node's folder for each erased name. Its first run used the names as load ids, which are kept, and both searches caught that.
+Without that it passed, with 119 faults and 48 erasures.
+
 ## Not built
 
 - The list of erased positions is on the heap, and only grows.

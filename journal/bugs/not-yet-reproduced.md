@@ -39,3 +39,11 @@ From independent testers (models) and from reading. None has a script with a con
 - `restore --version` and then `resume --after` may retire codes that the rule lists as strays, so that `encode` fails.
 - `SlowDisksTest` with seed 4, which the suite doesn't run, had two strikes and not one.
 - A voter may fail to replay its log if an entry needs a sealed file that it has lost, and that the others have since deleted.
+
+## Erasing, credentials and backups
+
+- A pinned read decoded an erased value just after an only voter was switched between two abandoned histories (seen once).
+- A worker doesn't know a node's `data/` or `catalog/` that lies under its root by itself, and is linked to from the node's folder.
+- An expired credential fails Flight's handshake, and so gets `UNAVAILABLE` (seen once).
+- On a file system with no hard links, two backups to one folder might both exit with 0.
+- An `alter` by 0.5.0 drops a rule's locked strays, so the new release must repeat it.

@@ -37,7 +37,7 @@ public final class Compaction {
 
   /** See {@link Holdings#claimMerge}. */
   static Optional<Compaction> claim(
-      Disk disk, PackHoldings holdings, long maxBytes, boolean needsRoom) {
+      Disk disk, PackHoldings holdings, long maxBytes, boolean needsRoom, boolean needsHeap) {
     long free = disk.freeBytes();
     synchronized (holdings.merging) {
       // Shards that are behind count too, or a moment's lag would make the largest file look
@@ -64,6 +64,9 @@ public final class Compaction {
                 files,
                 Math.min(
                     roomToShrink(free), maxBytes < MAX_FILE_BYTES ? maxBytes : Long.MAX_VALUE));
+      }
+      if (chosen.isEmpty() && needsHeap) {
+        chosen = MergePolicy.toThin(files, Math.min(maxBytes, free / 2));
       }
       if (chosen.isEmpty()) {
         return Optional.empty();

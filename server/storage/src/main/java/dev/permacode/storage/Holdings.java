@@ -124,8 +124,9 @@ public interface Holdings extends AutoCloseable {
    * be run.
    *
    * @param needsRoom whether even a few shards that have left a file are worth rewriting it for
+   * @param needsHeap whether the node has so many slabs that even two small files are worth merging
    */
-  Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom);
+  Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom, boolean needsHeap);
 
   IndexUpkeep indexUpkeep();
 
@@ -167,6 +168,9 @@ public interface Holdings extends AutoCloseable {
   Ballast ballast(Progress progress);
 
   List<? extends StoredFile> files();
+
+  /** How many slabs merges can soon take off the heap, or just have replaced. */
+  int surplusSlabs();
 
   List<Integer> shardsInFiles();
 

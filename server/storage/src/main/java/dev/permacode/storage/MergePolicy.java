@@ -81,6 +81,21 @@ final class MergePolicy {
     return chosen;
   }
 
+  /** For a heap that is short of room: the newest files, back to one that is far larger or full. */
+  static <F> List<Candidate<F>> toThin(List<Candidate<F>> files, long maxBytes) {
+    int start = files.size();
+    for (long newer = SMALLEST_SIZE; start > 0; start--) {
+      Candidate<F> file = files.get(start - 1);
+      if (isFull(file) || (start < files.size() && file.liveBytes() > SIZE_SPREAD * newer)) {
+        break;
+      }
+      newer += file.liveBytes();
+    }
+    List<Candidate<F>> newest =
+        within(files.subList(start, files.size()), Math.min(MERGE_BYTES, maxBytes));
+    return newest.size() > 1 ? newest : List.of();
+  }
+
   /** For a disk that is short of room: the largest of these wasteful files that fits. */
   static <F> List<Candidate<F>> toShrink(List<Candidate<F>> files, long maxBytes) {
     return files.stream()

@@ -118,6 +118,11 @@ final class PackFile implements StoredFile {
     return slabs.stream().anyMatch(Slab::isDamaged);
   }
 
+  @Override
+  public synchronized int slabCount() {
+    return slabs.size();
+  }
+
   synchronized List<Slab> slabs() {
     return List.copyOf(slabs);
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 
 /**
  * One dictionary's pack files: those in use, those that can't be read, and deleted ones that are
@@ -24,6 +25,8 @@ final class PackFiles {
 
   /** A deleted file stays open at least this long, for replicas that are still copying its load. */
   private static final Duration LINGER = Duration.ofSeconds(5);
+
+  private static final long SMALL_BYTES = 1 << 20;
 
   private record Retired(PackFile file, long number, Deadline linger) {}
 
@@ -106,6 +109,14 @@ final class PackFiles {
     }
     inUse.retainAll(needed);
     return names;
+  }
+
+  int surplusSlabs() {
+    return Stream.concat(
+            retired.stream().map(Retired::file),
+            inUse.stream().filter(file -> file.size() < SMALL_BYTES).skip(1))
+        .mapToInt(PackFile::slabCount)
+        .sum();
   }
 
   /** Returns the retired files that nobody reads any more, which are to be closed. */

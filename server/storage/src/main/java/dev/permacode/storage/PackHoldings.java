@@ -337,8 +337,8 @@ final class PackHoldings implements Holdings {
   }
 
   @Override
-  public Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom) {
-    return Compaction.claim(disk, this, maxBytes, needsRoom);
+  public Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom, boolean needsHeap) {
+    return Compaction.claim(disk, this, maxBytes, needsRoom, needsHeap);
   }
 
   @Override
@@ -426,6 +426,11 @@ final class PackHoldings implements Holdings {
   @Override
   public synchronized List<PackFile> files() {
     return files.inUse();
+  }
+
+  @Override
+  public synchronized int surplusSlabs() {
+    return files.surplusSlabs();
   }
 
   @Override

@@ -13,6 +13,8 @@ public sealed interface StoredFile permits PackFile {
 
   long size();
 
+  int slabCount();
+
   /** Whether its name now stands for a file of another size, or for none that can be looked at. */
   boolean hasChangedSize();
 

@@ -23,7 +23,8 @@ class BusyFilesTest {
   }
 
   private Compaction claim() {
-    return Compaction.claim(replica.disk, replica.holdings, Long.MAX_VALUE, false).orElseThrow();
+    return Compaction.claim(replica.disk, replica.holdings, Long.MAX_VALUE, false, false)
+        .orElseThrow();
   }
 
   @Test

@@ -146,7 +146,8 @@ final class TestReplica {
   }
 
   boolean merge() {
-    Optional<Compaction> due = Compaction.claim(disk, holdings, Compaction.MAX_FILE_BYTES, false);
+    Optional<Compaction> due =
+        Compaction.claim(disk, holdings, Compaction.MAX_FILE_BYTES, false, false);
     due.ifPresent(merge -> merge.run(scheduler, _ -> {}));
     return due.isPresent();
   }

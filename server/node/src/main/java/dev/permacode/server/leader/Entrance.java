@@ -4,7 +4,6 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Layout;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -55,12 +54,7 @@ final class Entrance {
   /** How much of the room one load takes. That is a sixteenth of the smallest heap. */
   static double shareOfALoad(Layout layout, Pulses pulses) {
     int[] nodes = layout.nodes();
-    long heapBytes =
-        Arrays.stream(nodes)
-            .mapToLong(node -> pulses.health(node).map(it -> it.space().memoryBytes()).orElse(0L))
-            .filter(bytes -> bytes > 0)
-            .min()
-            .orElse(0);
+    long heapBytes = pulses.leastHeapBytes(nodes);
     return (double) BYTES_PER_SLAB
         * layout.holders().length
         / nodes.length

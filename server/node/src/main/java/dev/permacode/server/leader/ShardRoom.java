@@ -5,14 +5,13 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Topology;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/**
- * Refuses a dictionary whose shards would fill a node's heap, or the message that lists them, since
- * none can be dropped.
- */
+/** Refuses a dictionary whose shards would fill a node's heap, or the message that lists them. */
 final class ShardRoom {
   /** A replica takes a quarter of this, and most of it again for each file that it is in. */
   private static final long BYTES_PER_REPLICA = 1 << 10;
@@ -25,6 +24,11 @@ final class ShardRoom {
   /** What a voter has to spare of the heap that is set aside for its catalog. */
   private static final long SPARE_BYTES = 64 << 20;
 
+  /** What a replica comes to during a load, on a node that merges all it can. */
+  private static final long BYTES_PER_USED_REPLICA = 5 << 10;
+
+  private static final long IDLE_NODE_BYTES = 16 << 20;
+
   /** The rest of the message is for the members, and for moves. */
   private static final long MOST_LAYOUT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
 
@@ -32,13 +36,13 @@ final class ShardRoom {
 
   private final Office office;
   private final Pulses pulses;
-  private final long roomBytes;
+  private final long ownHeapBytes;
   private final Permits turn;
 
   ShardRoom(Office office, Pulses pulses, long memoryBytes) {
     this.pulses = pulses;
     this.office = office;
-    this.roomBytes = memoryBytes + SPARE_BYTES;
+    this.ownHeapBytes = memoryBytes;
     this.turn = new Permits(office.scheduler, 1);
   }
 
@@ -57,21 +61,37 @@ final class ShardRoom {
 
   private void checkHeaps(List<Layout> present, Layout wanted) {
     Map<Integer, Long> bytesByNode = new HashMap<>();
-    present.forEach(layout -> add(layout, bytesByNode));
-    add(wanted, bytesByNode);
+    Map<Integer, Long> bytesOnceUsed = new HashMap<>();
+    for (Layout layout : Stream.concat(present.stream(), Stream.of(wanted)).toList()) {
+      add(layout, bytesByNode);
+      Arrays.stream(layout.holders())
+          .forEach(node -> bytesOnceUsed.merge(node, BYTES_PER_USED_REPLICA, Long::sum));
+    }
     for (int node : wanted.nodes()) {
-      long needed = bytesByNode.getOrDefault(node, 0L);
-      long room = roomOf(node);
-      if (needed > room) {
-        throw PermacodeException.invalid(
-            ("With %d more shards, node %s would need %d MiB of heap for shards, and has %d MiB for them."
-                    + " Ask for fewer shards, add nodes, or give the nodes more --memory.")
-                .formatted(
-                    wanted.spec().shards(),
-                    office.catalog.topology().member(node).address(),
-                    Math.ceilDiv(needed, 1 << 20),
-                    room >> 20));
-      }
+      long heap = heapOf(node);
+      boolean isVoter =
+          office.consensus.voters().contains(office.catalog.topology().member(node).address());
+      require(wanted, node, bytesByNode.getOrDefault(node, 0L), heap + SPARE_BYTES);
+      require(
+          wanted,
+          node,
+          bytesOnceUsed.getOrDefault(node, 0L),
+          Math.max(
+              IDLE_NODE_BYTES,
+              heap + (isVoter ? Math.min(SPARE_BYTES, heap / 2) : 0) - IDLE_NODE_BYTES));
+    }
+  }
+
+  private void require(Layout wanted, int node, long needed, long room) {
+    if (needed > room) {
+      throw PermacodeException.invalid(
+          ("With %d more shards, node %s would need %d MiB of heap for shards, and has %d MiB for them."
+                  + " Ask for fewer shards, add nodes, or give the nodes more --memory.")
+              .formatted(
+                  wanted.spec().shards(),
+                  office.catalog.topology().member(node).address(),
+                  Math.ceilDiv(needed, 1 << 20),
+                  room >> 20));
     }
   }
 
@@ -87,9 +107,9 @@ final class ShardRoom {
   }
 
   /** No more than the leader's, since its shards may move to any node. */
-  private long roomOf(int node) {
+  private long heapOf(int node) {
     long memory = pulses.health(node).map(health -> health.space().memoryBytes()).orElse(0L);
-    return memory == 0 ? roomBytes : Math.min(roomBytes, memory + SPARE_BYTES);
+    return memory == 0 ? ownHeapBytes : Math.min(ownHeapBytes, memory);
   }
 
   /** A node that joins is sent every layout in one message. */

@@ -3,6 +3,7 @@ package dev.permacode.server.replica;
 import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
+import java.time.Duration;
 
 /**
  * The one budget for what loads take of the heap (R12). Each use has a limit of its own, and those
@@ -12,6 +13,8 @@ import dev.permacode.core.env.Signal;
 final class HeapBudget {
   /** Even the least heap has this much to spare. */
   private static final long LEAST_PIECE_MEMORY = 16 << 20;
+
+  private static final Duration PATIENCE_WITH_MERGES = Duration.ofSeconds(15);
 
   /** The cache's tables are on the heap. */
   private static final long CACHE_PER_TABLE_BYTE = 128;
@@ -27,6 +30,7 @@ final class HeapBudget {
 
   private final Budget whole;
   private final Signal freed;
+  private volatile boolean hasTooManySlabs;
 
   /**
    * Six sixteenths of the heap are left out: one each for requests, answers, copies, version
@@ -38,6 +42,21 @@ final class HeapBudget {
     this.candidates = whole.part(heapBytes / 5);
     this.pieces = whole.partWithFirstCall(Math.max(LEAST_PIECE_MEMORY, heapBytes / 2));
     this.freed = new Signal(scheduler);
+  }
+
+  void noteSlabs(boolean tooMany) {
+    boolean relieved = hasTooManySlabs && !tooMany;
+    hasTooManySlabs = tooMany;
+    if (relieved) {
+      freed.raise();
+    }
+  }
+
+  /** Loads can add slabs faster than merges take them away. A full disk may allow no merge. */
+  void awaitRoomForSlabs() {
+    if (hasTooManySlabs) {
+      freed.await(() -> !hasTooManySlabs, PATIENCE_WITH_MERGES);
+    }
   }
 
   /** A kind of work that waits for room. One of a kind can always run, so none waits for ever. */

@@ -3,6 +3,8 @@ package dev.permacode.server.replica;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.server.Rounds;
 import dev.permacode.storage.Compaction;
+import dev.permacode.storage.Holdings;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -17,14 +19,25 @@ final class Merges {
       List.of(Compaction.MAX_FILE_BYTES, 1L << 30, 32L << 20);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
+  /** With its link, its numbering and its share of the runs. */
+  private static final long HEAP_BYTES_PER_SLAB = 1 << 10;
+
+  private static final long LEAST_HEAP_FOR_SLABS = 2 << 20;
+
   private final Scheduler scheduler;
   private final Replicas replicas;
   private final LongConsumer pace;
   private final List<Lane> lanes;
+  private final HeapBudget heap;
+  private final long mostSlabs;
+  private volatile boolean needsHeap;
   private volatile boolean stopped;
 
-  Merges(Scheduler scheduler, Replicas replicas, LongConsumer pace) {
-    this.scheduler = scheduler;
+  Merges(Machine machine, Replicas replicas, LongConsumer pace) {
+    this.heap = machine.heap();
+    this.mostSlabs =
+        Math.max(LEAST_HEAP_FOR_SLABS, machine.memoryBytes() / 8) / HEAP_BYTES_PER_SLAB;
+    this.scheduler = machine.scheduler();
     this.replicas = replicas;
     this.pace = pace;
     this.lanes = LANE_BYTES.stream().map(Lane::new).toList();
@@ -32,6 +45,7 @@ final class Merges {
 
   /** Doesn't wait for them. */
   void start() {
+    countSlabs();
     lanes.stream()
         .filter(lane -> lane.isOpen() || !lane.chore.trouble().isEmpty())
         .forEach(lane -> lane.chore.start());
@@ -43,6 +57,22 @@ final class Merges {
 
   void stop() {
     stopped = true;
+  }
+
+  /** Quiet dictionaries have slabs to give too, so it wakes them. */
+  private void countSlabs() {
+    boolean tooMany =
+        replicas.holdings().stream()
+                .flatMap(holdings -> holdings.files().stream())
+                .mapToLong(StoredFile::slabCount)
+                .sum()
+            > mostSlabs;
+    if (tooMany && !needsHeap) {
+      replicas.noteActivity();
+    }
+    needsHeap = tooMany;
+    heap.noteSlabs(
+        replicas.holdings().stream().mapToLong(Holdings::surplusSlabs).sum() > mostSlabs);
   }
 
   private final class Lane {
@@ -73,12 +103,16 @@ final class Merges {
     private void mergeOnce(Replica replica) {
       Compaction merge =
           isOpen() && !replica.provisional
-              ? replica.shards.holdings.claimMerge(maxBytes, replicas.needsRoom()).orElse(null)
+              ? replica
+                  .shards
+                  .holdings
+                  .claimMerge(maxBytes, replicas.needsRoom(), needsHeap)
+                  .orElse(null)
               : null;
       if (merge != null) {
         runningBytes = merge.bytes();
         try {
-          merge.run(scheduler, pace);
+          merge.run(scheduler, needsHeap && merge.bytes() <= LANE_BYTES.getLast() ? _ -> {} : pace);
           hasMerged = true;
           replica.activity.note();
         } finally {

@@ -140,6 +140,7 @@ final class StagingPass {
 
   void run() {
     try {
+      machine.heap().awaitRoomForSlabs();
       boolean hasWritten = writeFile(_ -> true, this::startAll);
       if (hasWritten && !spare.isEmpty()) {
         hasUnreportedFile = true;

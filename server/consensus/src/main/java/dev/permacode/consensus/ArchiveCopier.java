@@ -39,6 +39,7 @@ final class ArchiveCopier {
       for (long id : files.damaged()) {
         if (!voter.isClosed()
             && !files.recheck(id)
+            && !mendFromTwin(id)
             && !fetch(id, post.locate(voter.read(voter.log::roster)))) {
           // The others may have deleted it because their later snapshots don't need it.
           applier.snapshotIfAhead();
@@ -65,6 +66,15 @@ final class ArchiveCopier {
       }
     }
     return true;
+  }
+
+  private boolean mendFromTwin(long id) {
+    try {
+      files.readTwin(id).ifPresent(bytes -> files.store(id, bytes));
+      return files.has(id);
+    } catch (PermacodeException tryAgainLater) {
+      return false;
+    }
   }
 
   private boolean fetch(long id, List<Peer> voters) {

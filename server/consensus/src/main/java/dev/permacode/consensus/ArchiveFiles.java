@@ -11,17 +11,20 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 
 /**
  * The files {@code sealed-ID}. Each has a table and then its parts. An entry of the table is a
- * part's offset, its length, and its CRC32C mixed with the id and its number, as three u32.
+ * part's offset, its length, and its CRC32C mixed with the id and its number, as three u32. An only
+ * voter has no other to copy from, so it keeps a <em>twin</em> of each.
  */
 final class ArchiveFiles implements Archive {
   private static final System.Logger LOG = System.getLogger(ArchiveFiles.class.getName());
   private static final String PREFIX = "sealed-";
+  private static final String TWIN = ".twin";
   static final String DRAFT = "sealing.tmp";
   private static final int ENTRY_BYTES = 3 * Integer.BYTES;
 
@@ -73,6 +76,28 @@ final class ArchiveFiles implements Archive {
       offset += part.length;
     }
     store(id, file);
+    keepTwinIfAlone(id);
+  }
+
+  private void keepTwinIfAlone(long id) {
+    try {
+      if (voter.read(voter.log::roster).voters().size() == 1 && readTwin(id).isEmpty()) {
+        byte[] bytes = read(id);
+        changing.run(() -> replace(name(id) + TWIN, id, bytes));
+      }
+    } catch (PermacodeException theNextCheckTriesAgain) {
+      LOG.log(
+          Level.WARNING,
+          "There is no second copy of " + name(id) + ". " + theNextCheckTriesAgain.getMessage());
+    }
+  }
+
+  Optional<byte[]> readTwin(long id) {
+    try {
+      return Optional.of(readWhole(name(id) + TWIN, id));
+    } catch (PermacodeException missingOrDamaged) {
+      return Optional.empty();
+    }
   }
 
   private static int checksum(long id, int number, byte[] part) {
@@ -83,19 +108,23 @@ final class ArchiveFiles implements Archive {
   void store(long id, byte[] bytes) {
     changing.run(
         () -> {
-          mayHaveDraft = true;
-          disk.delete(DRAFT);
-          try (Disk.File file = disk.create(DRAFT)) {
-            file.write(0, bytes, 0, bytes.length);
-            file.sync();
-          }
-          readWhole(DRAFT, id);
-          disk.rename(DRAFT, name(id));
-          disk.syncDirectory();
-          mayHaveDraft = false;
+          replace(name(id), id, bytes);
           needed.add(id);
           damaged.remove(id);
         });
+  }
+
+  private void replace(String name, long id, byte[] bytes) {
+    mayHaveDraft = true;
+    disk.delete(DRAFT);
+    try (Disk.File file = disk.create(DRAFT)) {
+      file.write(0, bytes, 0, bytes.length);
+      file.sync();
+    }
+    readWhole(DRAFT, id);
+    disk.rename(DRAFT, name);
+    disk.syncDirectory();
+    mayHaveDraft = false;
   }
 
   /** Deletes what a crash or a failed write has left. */
@@ -190,6 +219,8 @@ final class ArchiveFiles implements Archive {
     for (long id : needed) {
       if (!recheck(id) && needed.contains(id)) {
         found.add(name(id));
+      } else if (needed.contains(id)) {
+        keepTwinIfAlone(id);
       }
     }
     return found;
@@ -226,7 +257,7 @@ final class ArchiveFiles implements Archive {
             damaged.retainAll(kept);
             Set<String> names = kept.stream().map(ArchiveFiles::name).collect(Collectors.toSet());
             disk.list().stream()
-                .filter(name -> name.startsWith(PREFIX) && !names.contains(name))
+                .filter(name -> name.startsWith(PREFIX) && !names.contains(name.replace(TWIN, "")))
                 // A snapshot that was set aside may name any of them.
                 .filter(_ -> !voter.folder.hasSetAside())
                 .forEach(disk::delete);

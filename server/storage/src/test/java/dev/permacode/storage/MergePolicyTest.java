@@ -32,6 +32,23 @@ class MergePolicyTest {
   }
 
   @Test
+  void aNodeShortOfHeapKeepsFewFilesAndLeavesLargeOnesAlone() {
+    List<Candidate<Integer>> files = new ArrayList<>();
+    long written = 0;
+    for (int version = 0; version < 300; version++) {
+      files.add(new Candidate<>(version, 100_000, 100_000));
+      List<Candidate<Integer>> due = List.copyOf(MergePolicy.toThin(files, Long.MAX_VALUE));
+      long bytes = due.stream().mapToLong(Candidate::bytes).sum();
+      if (files.removeAll(due)) {
+        files.add(new Candidate<>(version, bytes, bytes));
+      }
+      written += bytes;
+      assertThat(files).hasSizeLessThan(4);
+    }
+    assertThat(written).isLessThan(20L * 300 * 100_000);
+  }
+
+  @Test
   void smallFilesBetweenTwoLargeOnesAreMergedWithoutThem() {
     List<Candidate<Integer>> files = new ArrayList<>();
     for (int file = 0; file < 10; file++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Permacode;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Damage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,13 +18,33 @@ class LostSealedFileTest extends ScriptedCluster {
     scene.world.runFor(A_WHILE);
   }
 
-  private void sealVersionsAndLoseThem() {
+  private List<String> sealVersions() {
     IntStream.range(0, 40).forEach(number -> load(IDS, "value-" + number));
     Host voter = scene.host(0);
     List<String> sealed =
         voter.drive().names().stream().filter(name -> name.contains("sealed-")).toList();
     assertThat(sealed).isNotEmpty();
-    sealed.forEach(voter.drive()::loseFile);
+    return sealed;
+  }
+
+  private void sealVersionsAndLoseThem() {
+    sealVersions().forEach(scene.host(0).drive()::loseFile);
+  }
+
+  @Test
+  void anyOneOfThemIsMended() {
+    Host voter = scene.host(0);
+    for (String name : sealVersions()) {
+      voter.drive().damage(name, new Damage(Damage.Shape.BIT_FLIPS, 18, 19));
+      call(it -> it.dictionary(IDS).verify(41));
+      scene.world.runFor(A_WHILE);
+      assertThat(call(it -> it.dictionary(IDS).verify(41)).problems()).as(name).isEmpty();
+    }
+    voter.losePower();
+    voter.startIfDown();
+    scene.world.runFor(A_WHILE);
+
+    assertThat(call(it -> it.dictionary(IDS).verify(2)).problems()).isEmpty();
   }
 
   @Test

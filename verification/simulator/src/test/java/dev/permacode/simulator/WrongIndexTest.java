@@ -10,6 +10,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.storage.index.IndexFile;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -103,6 +104,16 @@ class WrongIndexTest {
     flipOnEachHost("read", Integer.MAX_VALUE, false);
     assertThat(load("apple")).isOne();
     assertThat(flips).isPositive();
+  }
+
+  @Test
+  void theSameBitFlipsInBothSearchesAfterItsChecksum() throws Exception {
+    assertThat(load("apple")).isOne();
+    flipOnEachHost("read", Integer.MAX_VALUE, true);
+
+    long again = load("apple");
+
+    KnownIssue.expectFailure("faults-that-no-second-look-sees", () -> assertThat(again).isOne());
   }
 
   @Test

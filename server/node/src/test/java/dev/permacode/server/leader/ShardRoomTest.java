@@ -46,8 +46,7 @@ class ShardRoomTest {
     assertThat(office.catalog.layout(layout.spec().name())).isPresent();
   }
 
-  @Test
-  void shardsThatASmallerNodeHasNoRoomFor() {
+  private void hearOfASmallNode() {
     pulses.answered(
         2,
         new Reply.Health(
@@ -67,7 +66,20 @@ class ShardRoomTest {
             new Reply.Space(0, List.of(), 32 << 20, false),
             false,
             List.of()));
+  }
 
+  @Test
+  void smallDictionariesThatASmallNodeHasNoRoomToLoadInto() {
+    hearOfASmallNode();
+    for (int i = 0; i < 12; i++) {
+      create(256);
+    }
+    assertThatThrownBy(() -> create(256)).hasMessageContainingAll("node node:3", "has 16 MiB");
+  }
+
+  @Test
+  void shardsThatASmallerNodeHasNoRoomFor() {
+    hearOfASmallNode();
     assertThatThrownBy(() -> create(4096)).hasMessageContainingAll("node node:3", "has 96 MiB");
     create(1024);
   }

@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Work;
 import dev.permacode.server.leader.Stragglers.Counts;
+import dev.permacode.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,6 +91,15 @@ class StragglersTest {
     assertThat(straggler(false)).isEmpty();
     searching(standIn, 1700, 100, 200, 105, 60);
     assertThat(straggler(false)).contains(standIn);
+  }
+
+  @Test
+  void oneOfTwoSlowNeighboursLosesItsWork() throws Exception {
+    searching(5, 1340, 100, 160, 5, 1);
+    searching(standInFor(5), 1340, 100, 160, 5, 1);
+
+    KnownIssue.expectFailure(
+        "two-slow-nodes-keep-their-work", () -> assertThat(straggler(false)).isPresent());
   }
 
   private int standInFor(int node) {

@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.DoubleAdder;
 /**
  * Lets a dictionary's loads stage a few at a time, in order. Hundreds at once would fill the nodes'
  * queues, and then all time out (R12). Their slabs stay on the heap until they commit, so all
- * dictionaries share the room for those. Each can still have one load inside, so that none waits
- * for another's.
+ * dictionaries share the room for those. When that is taken, each has one lease at a time. While
+ * the others alone fill it, each has one load that can get on.
  */
 final class Entrance {
   private static final int AT_ONCE = 6;
@@ -35,6 +35,8 @@ final class Entrance {
 
     /** What holds it up, if anything does. */
     String obstacle();
+
+    boolean lacksAWriter();
 
     /** Rises while it gets further. */
     long steps();
@@ -68,9 +70,7 @@ final class Entrance {
         return true;
       }
       line.add(load);
-      if (!line.getFirst().equals(load)
-          || inside.values().stream().filter(stay -> !stay.lease.passed()).count() >= AT_ONCE
-          || (!inside.isEmpty() && sharesTaken.sum() + share > 1)) {
+      if (!line.getFirst().equals(load) || !hasRoomFor(share)) {
         return false;
       }
       inside.put(line.removeFirst(), new Stay(new Deadline(scheduler, LEASE), share, load.steps()));
@@ -78,6 +78,17 @@ final class Entrance {
     }
     first().ifPresent(Entrant::wake);
     return true;
+  }
+
+  private boolean hasRoomFor(double share) {
+    long leases = inside.values().stream().filter(stay -> !stay.lease.passed()).count();
+    double taken = sharesTaken.sum();
+    if (taken + share <= 1) {
+      return leases < AT_ONCE;
+    }
+    boolean othersFillIt = taken - inside.values().stream().mapToDouble(Stay::share).sum() > 1;
+    return leases == 0
+        && (!othersFillIt || inside.keySet().stream().allMatch(Entrant::lacksAWriter));
   }
 
   void leave(Entrant load) {

@@ -6,6 +6,8 @@
 
 **Cause,** from reading the code: Branch.takeIn counts the time that a question waits at the relay as the node's own (Question.noteWait). Poll.end then fails and suspects the node without asking it directly. The relay, which answers with empty lists, is never suspected, so Relays.relayFor keeps it.
 
-**Fix:** None yet.
+**Fix:** A question that has waited at a relay for half of its time is asked directly, and only that can fail (`Poll`). If the node then answers sooner, the relay is suspected.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/relays-cut-link-strikes-sound-nodes.sh), and expects the fault.
+**Test:** `TreeTest.noNodeFailsForARelayWhoseLinksAreSilent`, which failed for 31 nodes. The tester's script, with 34 processes, then saw no node called down and no strike in 97 loads.
+
+**Cost:** With over 32 nodes, a frozen one gets its first strike up to half as long again later.

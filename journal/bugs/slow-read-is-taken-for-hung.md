@@ -10,6 +10,12 @@ after 30 s, twice. The answers came 2 and 5 s later. Only the third try was wait
 
 A read that outlasts the client's timeout on a slow disk fails in the same way, though it is advancing.
 
-**Fix:** None yet. A lookup should report each read that ends, as a load's search reports its steps.
+**Fix:** It took three steps, and the test failed until the last.
 
-**Test:** `SlowDisksTest.aLongReadThatAdvancesIsNotSentAgain`, which is expected to fail.
+1. A lookup or a search is as old as the last operation that the disk ended for it, or ahead of it (`DiskQueue`, `Ages`).
+2. A reader renews its timeout while the node advances, as a writer did (`Delivery`).
+3. One read of 155 KB still took 47 s on the test's disk. So reads are now no longer than the disk has lately managed in 4 s (`ReadLength`).
+
+A lookup that waits for another's check of a slab, or for heap, still counts as standing still.
+
+**Test:** `SlowDisksTest.aLongReadThatAdvancesIsNotSentAgain`.

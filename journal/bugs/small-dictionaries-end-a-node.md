@@ -6,6 +6,9 @@
 
 **Cause,** from reading the code: ShardRoom counts 1 KiB for each of a dictionary's first 256 replicas on a node, but a replica takes 250 bytes and 800 for each file, and MergePolicy leaves up to 7 files a tier for good.
 
-**Fix:** None yet.
+**Fix:** Once slabs take an eighth of its heap, a node merges even two small files (`MergePolicy.toThin`). That and a stricter `create` were not enough: loads added slabs faster than
+merges took them away, and a replaced file stays open for 5 s. So staging also waits, for up to 15 s, while such slabs take another eighth. `create` counts 5 KiB for each replica.
 
-**Test:** `KnownIssuesTest` runs [its script](../../verification/known-issues/cases/small-dictionaries-end-a-node.sh), and expects the fault.
+**Test:** [The script](../../verification/known-issues/cases/fixed/small-dictionaries-end-a-node.sh), `ShardRoomTest` and `MergePolicyTest`. The script ends at the first refusal, so it was also run with `COUNT=23`, and all of those loads committed.
+
+**Cost:** `create` refuses sooner, and a crowded node writes more.

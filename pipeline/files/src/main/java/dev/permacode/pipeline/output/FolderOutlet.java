@@ -216,7 +216,15 @@ public final class FolderOutlet implements Outlet, Closeable {
     despiteInterrupt(notes::withdraw, writer);
   }
 
-  <R> R refusing(Refusable<R> step) throws IOException {
+  <R> R refusing(Refusable<R> step) {
+    try {
+      return settlingNotes(step);
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
+  private <R> R settlingNotes(Refusable<R> step) throws IOException {
     try {
       return step.run();
     } catch (PermacodeException e) {
@@ -239,8 +247,6 @@ public final class FolderOutlet implements Outlet, Closeable {
           : PermacodeException.invalid(
               "%s Readers will wait for these rows (if they are not wanted, run: permacode forget %s)."
                   .formatted(e.getMessage(), gap));
-    } catch (IOException e) {
-      throw unwritable(e);
     }
   }
 

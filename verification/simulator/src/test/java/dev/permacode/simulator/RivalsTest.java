@@ -2,6 +2,7 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo.State;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,35 @@ class RivalsTest extends OperatedCluster {
     call(it -> it.drop(IDS));
     assertThat(load("other", "y")).isEqualTo(2);
     assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
+  }
+
+  private void outrunTheOriginalsReadsWithLoadsInto(String name) {
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ofMillis(300)));
+    assertThat(
+            standby.start(
+                it ->
+                    IntStream.range(0, 10_000)
+                        .mapToLong(row -> load(it, name, "row-" + row))
+                        .sum()))
+        .isNotDone();
+    scene.world.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void norWhileTheRestoreIsTooBusyToBeRead() {
+    standby.call(it -> it.resume(IDS, 2));
+    outrunTheOriginalsReadsWithLoadsInto(IDS);
+
+    assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "date"))))
+        .isCompletedExceptionally();
+  }
+
+  @Test
+  void aBusyNeighbourThatIsNoRivalHoldsNothingUp() {
+    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
+    outrunTheOriginalsReadsWithLoadsInto("unrelated");
+
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 
   @Test

@@ -90,12 +90,13 @@ final class WitnessRound {
         continue;
       }
       List<Reached> seen = withClaims(before.reachedWithKin(), before);
-      List<Reached> lost =
-          judge(before, seen, new Rivals(catalog, before, files.readStrangers(before)));
+      Rivals rivals = new Rivals(catalog, files, before, before);
+      List<Reached> lost = judge(before, seen, rivals);
 
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return false;
       }
+      rivals.flagIn(files);
       boolean goesOn =
           catalog.isAnyOpen() || (catalog.topology().layouts().isEmpty() && losses.isEmpty());
       if (!goesOn && before.reached().stream().noneMatch(this::isDroppedSince)) {
@@ -123,8 +124,7 @@ final class WitnessRound {
       expected.add(own);
       Contents after = SetApart.in(files.read(cluster, origin), identity).rest();
       if (after.namesWithKin().equals(expected)
-          && after.hasEveryStrangerOf(before)
-          && !isNews(new Rivals(catalog, before, files.readStrangers(after)))) {
+          && !isNews(new Rivals(catalog, files, before, after))) {
         if (identity == 0 && witness.isNamed()) {
           adopt(files, cluster);
         }
@@ -156,7 +156,8 @@ final class WitnessRound {
   }
 
   private boolean isNews(Rivals rivals) {
-    return !forks.keySet().containsAll(rivals.forks().keySet())
+    return !rivals.isWhole()
+        || !forks.keySet().containsAll(rivals.forks().keySet())
         || rivals.newStops().stream().anyMatch(it -> catalog.closure(it.dictionary()).isEmpty());
   }
 

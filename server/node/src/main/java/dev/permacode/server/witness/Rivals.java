@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,13 +63,43 @@ public final class Rivals {
 
   private final Catalog catalog;
   private final Contents own;
+  private final boolean isWhole;
   private final SortedMap<String, WitnessEntry> strangers;
 
   /** {@code own} is what the witness had before this round's write. */
-  public Rivals(Catalog catalog, Contents own, SortedMap<String, WitnessEntry> strangers) {
+  public Rivals(Catalog catalog, WitnessFiles files, Contents own, Contents listed) {
     this.catalog = catalog;
     this.own = own;
-    this.strangers = strangers;
+    Set<Long> origins = byOrigin(catalog).keySet();
+    this.strangers = files.readStrangers(listed, origins);
+    this.isWhole = listed.contestants(origins).containsAll(own.contestants(origins));
+  }
+
+  /** A restore that has yet to be resumed gives no codes, and its resume answers for the rest. */
+  private static Map<Long, DictionarySpec> byOrigin(Catalog catalog) {
+    synchronized (catalog) {
+      return catalog.topology().layouts().stream()
+          .map(Layout::spec)
+          .filter(it -> catalog.restoredRule(it.id()).isEmpty())
+          .collect(Collectors.toMap(DictionarySpec::origin, it -> it));
+    }
+  }
+
+  /** A listing may show neither an entry that is replaced meanwhile, nor the new one. */
+  public boolean isWhole() {
+    return isWhole;
+  }
+
+  /** Tells the others whose entries they must not miss. */
+  public void flagIn(WitnessFiles files) {
+    Map<Long, DictionarySpec> all = byOrigin(catalog);
+    Stream<Long> restored =
+        all.values().stream().filter(DictionarySpec::isRestored).map(DictionarySpec::origin);
+    files.flag(
+        own,
+        Stream.concat(restored, successors().stream().map(Reached::origin))
+            .collect(Collectors.toSet()),
+        all.keySet());
   }
 
   /** For each dictionary that has to give way, unless it has stopped for those codes already. */
@@ -105,12 +136,7 @@ public final class Rivals {
       return all;
     }
     synchronized (catalog) {
-      // A restore that has yet to be resumed gives no codes, and its resume answers for the rest.
-      Map<Long, DictionarySpec> byOrigin =
-          catalog.topology().layouts().stream()
-              .map(Layout::spec)
-              .filter(it -> catalog.restoredRule(it.id()).isEmpty())
-              .collect(Collectors.toMap(DictionarySpec::origin, it -> it));
+      Map<Long, DictionarySpec> byOrigin = byOrigin(catalog);
       strangers.forEach(
           (file, entry) -> {
             for (Reached theirs : WitnessFiles.reachedIn(List.of(entry))) {

@@ -44,7 +44,13 @@ public record SetApart(Contents rest, long[] ids) {
             });
     return new SetApart(
         new Contents(
-            all.cluster(), all.names(), all.entries(), heeded, all.damaged(), all.strangers()),
+            all.cluster(),
+            all.names(),
+            all.entries(),
+            heeded,
+            all.damaged(),
+            all.strangers(),
+            all.flags()),
         next.stream().mapToLong(Long::longValue).toArray());
   }
 }

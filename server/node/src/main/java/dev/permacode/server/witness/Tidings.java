@@ -9,6 +9,7 @@ import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -41,7 +42,8 @@ public final class Tidings {
       WitnessFiles.Contents all = files.read(cluster, 0);
       entries =
           List.copyOf(
-              (all.entries().isEmpty() ? files.readStrangers(all) : all.entries()).values());
+              (all.entries().isEmpty() ? files.readStrangers(all, Set.of()) : all.entries())
+                  .values());
     }
   }
 

@@ -23,11 +23,14 @@ import java.util.stream.Stream;
 /**
  * A witness's files, none of which is ever changed. CLUSTER-ID-ORIGIN.entry is a {@link
  * WitnessEntry}, and the empty CLUSTER-ID.witness gives the witness the identity by which the
- * catalog knows it.
+ * catalog knows it. The empty CLUSTER-ORIGIN.contested flags a dictionary that another cluster may
+ * have too.
  */
 public final class WitnessFiles {
   private static final String ENTRY = ".entry";
   private static final String LABEL = ".witness";
+  private static final String CONTESTED = ".contested";
+  private static final Pattern FLAG = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.contested");
   private static final Pattern NAME =
       Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){1,2}\\.(entry|witness)");
 
@@ -44,6 +47,7 @@ public final class WitnessFiles {
    *     from or to
    * @param damaged the names of its entries and theirs that can't be read
    * @param strangers the names of all other entries
+   * @param flags those of every cluster
    */
   public record Contents(
       long cluster,
@@ -51,7 +55,8 @@ public final class WitnessFiles {
       SortedMap<String, WitnessEntry> entries,
       SortedMap<String, WitnessEntry> kin,
       Set<String> damaged,
-      List<String> strangers) {
+      List<String> strangers,
+      List<String> flags) {
     /** Whether it is the witness of that identity, and whole. An empty one proves nothing. */
     public boolean vouchesAs(long identity) {
       return names.contains(name(cluster, identity, LABEL))
@@ -84,11 +89,13 @@ public final class WitnessFiles {
       return gone;
     }
 
-    /** A listing may show neither an entry that is replaced meanwhile, nor the new one. */
-    public boolean hasEveryStrangerOf(Contents earlier) {
-      Set<Long> clusters =
-          strangers.stream().map(WitnessFiles::clusterOf).collect(Collectors.toSet());
-      return earlier.strangers.stream().map(WitnessFiles::clusterOf).allMatch(clusters::contains);
+    /** The other clusters that have flagged one of these origins. */
+    public Set<Long> contestants(Set<Long> origins) {
+      return flags.stream()
+          .filter(it -> origins.contains(idOf(it)))
+          .map(WitnessFiles::clusterOf)
+          .filter(other -> strangers.stream().anyMatch(it -> clusterOf(it) == other))
+          .collect(Collectors.toSet());
     }
 
     public Set<String> namesWithKin() {
@@ -154,7 +161,13 @@ public final class WitnessFiles {
       // An entry is deleted only once another has replaced it, which the next listing shows.
       if (isWhole) {
         return new Contents(
-            cluster, names, entries, kin, damaged, strangersIn(all, cluster, origin));
+            cluster,
+            names,
+            entries,
+            kin,
+            damaged,
+            strangersIn(all, cluster, origin),
+            all.stream().filter(FLAG.asMatchPredicate()).sorted().toList());
       } else if (store.names().equals(all)) {
         throw PermacodeException.unavailable(
             "The witness " + store + " lists a file that can't be opened.");
@@ -191,14 +204,20 @@ public final class WitnessFiles {
   }
 
   /**
-   * The strangers' entries that were listed, or later ones. Any that makes no sense is left out, so
-   * that one cluster can't stop all that share the store.
+   * The strangers' entries that were listed. One that has been replaced is pursued only for a
+   * contestant, since a busy cluster can outrun every read. Any that makes no sense is left out
+   * too, so that one cluster can't stop all that share the store.
    */
-  public SortedMap<String, WitnessEntry> readStrangers(Contents listed) {
+  public SortedMap<String, WitnessEntry> readStrangers(Contents listed, Set<Long> origins) {
+    Set<Long> contestants = listed.contestants(origins);
     SortedMap<String, WitnessEntry> entries = new TreeMap<>();
     for (List<String> wanted = listed.strangers(); !wanted.isEmpty(); ) {
       List<String> gone = wanted.stream().filter(it -> !fetchIfKnownFormat(it, entries)).toList();
-      Set<Long> busy = gone.stream().map(WitnessFiles::clusterOf).collect(Collectors.toSet());
+      Set<Long> busy =
+          gone.stream()
+              .map(WitnessFiles::clusterOf)
+              .filter(contestants::contains)
+              .collect(Collectors.toSet());
       wanted =
           strangersIn(busy.isEmpty() ? Set.of() : store.names(), listed.cluster(), 0).stream()
               .filter(it -> busy.contains(clusterOf(it)) && !gone.contains(it))
@@ -262,6 +281,18 @@ public final class WitnessFiles {
     WitnessEntry sample = new WitnessEntry(present.reached(), List.of(), new long[0]);
     store.create(name, Frame.encode(WitnessEntry.class, sample, FormatLevel.newest()));
     store.delete(name);
+  }
+
+  /** A flag stays for as long as the cluster has a dictionary of that origin. */
+  void flag(Contents listed, Set<Long> contested, Set<Long> origins) {
+    contested.stream()
+        .sorted()
+        .map(origin -> name(listed.cluster(), origin, CONTESTED))
+        .filter(name -> !listed.flags().contains(name))
+        .forEach(name -> store.create(name, new byte[0]));
+    listed.flags().stream()
+        .filter(name -> clusterOf(name) == listed.cluster() && !origins.contains(idOf(name)))
+        .forEach(store::delete);
   }
 
   public void label(long cluster, long identity) {

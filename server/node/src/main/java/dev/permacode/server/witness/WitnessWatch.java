@@ -120,7 +120,7 @@ public final class WitnessWatch {
     }
     seen = standing.furthestHeld(contents.reached());
     Map<Long, Long> last = standing.lastSeen(contents.reached());
-    new Rivals(catalog, contents, files.readStrangers(contents))
+    new Rivals(catalog, files, contents, contents)
         .forks()
         .forEach((id, fork) -> last.computeIfPresent(id, (_, it) -> Math.min(it, fork.version())));
     lastSeen = last;

@@ -36,6 +36,7 @@ public final class SimWitness {
   private final Set<String> unmountedOn = new TreeSet<>();
   private final Set<String> cutOff = new TreeSet<>();
   private final Set<String> readOnlyOn = new TreeSet<>();
+  private final SortedMap<String, Duration> distances = new TreeMap<>();
   private boolean cutsOffWriters;
   private int writes;
   private Duration delay = Duration.ZERO;
@@ -72,6 +73,10 @@ public final class SimWitness {
     unmountedOn.add(host.name());
   }
 
+  public void slowDownOn(Host host, Duration eachWay) {
+    distances.put(host.name(), eachWay);
+  }
+
   public void makeReadOnlyOn(Host host) {
     readOnlyOn.add(host.name());
   }
@@ -106,7 +111,8 @@ public final class SimWitness {
 
       // One way, there or back.
       private void travel() {
-        process.sleep(world.chance().micros(50, 10_000).plus(delay));
+        process.sleep(
+            world.chance().micros(50, 10_000).plus(distances.getOrDefault(process.host(), delay)));
         while (health == Health.HANGING) {
           process.await(changed, Scheduler.FOREVER);
         }

@@ -10,6 +10,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -100,9 +100,11 @@ final class WitnessPlants {
               new Edit("server.catalog.RuleLog", "back > 0", "false")),
           new Plant(
               "a restore is resumed below the codes of its lost original",
+              "test HistoriesTest noCommandsAndRestoresGiveACodeAgain",
               new Edit(KEEPER, "besides(spec, round.carried(),", "besides(spec, List.of(),")),
           new Plant(
               "a name is resumed below the codes that another dictionary gave under it",
+              "test HistoriesTest noCommandsAndRestoresGiveACodeAgain",
               new Edit("server.witness.Standing", "it.spec().origin() != seen.origin()", "false")),
           new Plant(
               "init founds a cluster beside a known one",

@@ -1,0 +1,30 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.simulator.cluster.Settings;
+import dev.permacode.simulator.workload.HistoriesDrill;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The drill alone and on one node, where a seed is cheap. */
+class HistoriesTest {
+  private static final Duration NEVER = Duration.ofDays(1);
+
+  @Test
+  void noCommandsAndRestoresGiveACodeAgain() {
+    Settings oneNode =
+        new Settings(1, 1, 1, 1, 1, 64, 1, 1 << 30, NEVER, Duration.ofSeconds(5), NEVER, true);
+    for (long seed = 1; seed <= 80; seed++) {
+      assertThat(Simulation.run(seed, null, _ -> oneNode, HistoriesTest::drill).violation())
+          .as("seed %d", seed)
+          .isNull();
+    }
+  }
+
+  private static void drill(Simulation run) {
+    // The drill takes its seed from what has happened so far.
+    run.world.runFor(Duration.ofSeconds(1));
+    HistoriesDrill.run(run.workload);
+  }
+}

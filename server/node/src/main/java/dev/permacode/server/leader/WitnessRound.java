@@ -156,8 +156,7 @@ final class WitnessRound {
   }
 
   private boolean isNews(Rivals rivals) {
-    return !rivals.isWhole()
-        || !forks.keySet().containsAll(rivals.forks().keySet())
+    return !forks.keySet().containsAll(rivals.forks().keySet())
         || rivals.newStops().stream().anyMatch(it -> catalog.closure(it.dictionary()).isEmpty());
   }
 

@@ -24,9 +24,9 @@ public record Fork(long version, boolean isFinal, String advice) {
         isFinal,
         ("After version %2$d a load that was never confirmed took code %3$d of '%1$s', while another"
                 + " cluster had gone on with the same dictionary. Use that one, and drop this. Only if"
-                + " nobody keeps the other's codes, drop it there, or move %4$s out of the witness if"
+                + " nobody keeps the other's codes, drop it there, or move %4$016x-* out of the witness if"
                 + " its cluster is gone. Then resume this one.")
-            .formatted(name, version, code, entry));
+            .formatted(name, version, code, WitnessFiles.clusterOf(entry)));
   }
 
   /** For one that a relative's entry tells of. */

@@ -63,7 +63,6 @@ public final class Rivals {
 
   private final Catalog catalog;
   private final Contents own;
-  private final boolean isWhole;
   private final SortedMap<String, WitnessEntry> strangers;
 
   /** {@code own} is what the witness had before this round's write. */
@@ -72,7 +71,6 @@ public final class Rivals {
     this.own = own;
     Set<Long> origins = byOrigin(catalog).keySet();
     this.strangers = files.readStrangers(listed, origins);
-    this.isWhole = listed.contestants(origins).containsAll(own.contestants(origins));
   }
 
   /** A restore that has yet to be resumed gives no codes, and its resume answers for the rest. */
@@ -83,11 +81,6 @@ public final class Rivals {
           .filter(it -> catalog.restoredRule(it.id()).isEmpty())
           .collect(Collectors.toMap(DictionarySpec::origin, it -> it));
     }
-  }
-
-  /** A listing may show neither an entry that is replaced meanwhile, nor the new one. */
-  public boolean isWhole() {
-    return isWhole;
   }
 
   /** Tells the others whose entries they must not miss. */

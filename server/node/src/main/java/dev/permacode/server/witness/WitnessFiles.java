@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 public final class WitnessFiles {
   private static final String ENTRY = ".entry";
   private static final String LABEL = ".witness";
+  private static final int MOST_TRIES = 5;
   private static final String CONTESTED = ".contested";
   private static final Pattern FLAG = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.contested");
   private static final Pattern NAME =
@@ -90,11 +92,11 @@ public final class WitnessFiles {
     }
 
     /** The other clusters that have flagged one of these origins. */
-    public Set<Long> contestants(Set<Long> origins) {
+    Set<Long> contestants(Set<Long> origins) {
       return flags.stream()
           .filter(it -> origins.contains(idOf(it)))
           .map(WitnessFiles::clusterOf)
-          .filter(other -> strangers.stream().anyMatch(it -> clusterOf(it) == other))
+          .filter(other -> other != cluster)
           .collect(Collectors.toSet());
     }
 
@@ -209,21 +211,28 @@ public final class WitnessFiles {
    * too, so that one cluster can't stop all that share the store.
    */
   public SortedMap<String, WitnessEntry> readStrangers(Contents listed, Set<Long> origins) {
-    Set<Long> contestants = listed.contestants(origins);
+    SortedSet<Long> unread = new TreeSet<>(listed.contestants(origins));
     SortedMap<String, WitnessEntry> entries = new TreeMap<>();
-    for (List<String> wanted = listed.strangers(); !wanted.isEmpty(); ) {
+    List<String> wanted = listed.strangers();
+    for (int tries = 1; ; tries++) {
       List<String> gone = wanted.stream().filter(it -> !fetchIfKnownFormat(it, entries)).toList();
-      Set<Long> busy =
-          gone.stream()
-              .map(WitnessFiles::clusterOf)
-              .filter(contestants::contains)
-              .collect(Collectors.toSet());
+      // A listing may show neither an entry that is replaced meanwhile, nor the new one.
+      wanted.stream()
+          .map(WitnessFiles::clusterOf)
+          .filter(cluster -> gone.stream().noneMatch(it -> clusterOf(it) == cluster))
+          .forEach(unread::remove);
+      if (unread.isEmpty()) {
+        return entries;
+      } else if (tries == MOST_TRIES) {
+        throw PermacodeException.unavailable(
+            "Another cluster has one of this one's dictionaries too, and its entry in the witness %s is gone or changes too fast to be read. Drop one of the two. If that cluster is gone, move its files %016x-* out of the witness."
+                .formatted(store, unread.first()));
+      }
       wanted =
-          strangersIn(busy.isEmpty() ? Set.of() : store.names(), listed.cluster(), 0).stream()
-              .filter(it -> busy.contains(clusterOf(it)) && !gone.contains(it))
+          strangersIn(store.names(), listed.cluster(), 0).stream()
+              .filter(it -> unread.contains(clusterOf(it)))
               .toList();
     }
-    return entries;
   }
 
   private boolean fetchIfKnownFormat(String name, Map<String, WitnessEntry> into) {

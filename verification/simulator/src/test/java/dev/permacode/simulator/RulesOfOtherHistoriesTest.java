@@ -104,4 +104,13 @@ class RulesOfOtherHistoriesTest extends OperatedCluster {
 
     assertThat(moveAndResume(scene.copyDisks()).<Long>call(it -> load(it, IDS, "8"))).isEqualTo(2);
   }
+
+  @Test
+  void aMovedRestoreIsNotItsOwnRival() {
+    backUp(IDS);
+    replaceByItsBackup();
+    call(it -> it.resume(IDS));
+
+    assertThat(moveAndResume(scene.copyDisks()).<Long>call(it -> load(it, IDS, "8"))).isEqualTo(2);
+  }
 }

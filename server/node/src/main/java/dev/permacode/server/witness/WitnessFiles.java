@@ -49,7 +49,7 @@ public final class WitnessFiles {
    *     from or to
    * @param damaged the names of its entries and theirs that can't be read
    * @param strangers the names of all other entries
-   * @param flags those of every cluster
+   * @param flags its own and the strangers'
    */
   public record Contents(
       long cluster,
@@ -169,7 +169,7 @@ public final class WitnessFiles {
             kin,
             damaged,
             strangersIn(all, cluster, origin),
-            all.stream().filter(FLAG.asMatchPredicate()).sorted().toList());
+            flagsIn(all, kin.keySet()));
       } else if (store.names().equals(all)) {
         throw PermacodeException.unavailable(
             "The witness " + store + " lists a file that can't be opened.");
@@ -194,6 +194,14 @@ public final class WitnessFiles {
         .map(WitnessFiles::clusterOf)
         .distinct()
         .map(cluster -> read(cluster, 0))
+        .toList();
+  }
+
+  private static List<String> flagsIn(Set<String> names, Set<String> kin) {
+    return names.stream()
+        .filter(FLAG.asMatchPredicate())
+        .filter(flag -> kin.stream().noneMatch(it -> clusterOf(it) == clusterOf(flag)))
+        .sorted()
         .toList();
   }
 
@@ -297,7 +305,7 @@ public final class WitnessFiles {
     contested.stream()
         .sorted()
         .map(origin -> name(listed.cluster(), origin, CONTESTED))
-        .filter(name -> !listed.flags().contains(name))
+        .filter(name -> !listed.entries().isEmpty() && !listed.flags().contains(name))
         .forEach(name -> store.create(name, new byte[0]));
     listed.flags().stream()
         .filter(name -> clusterOf(name) == listed.cluster() && !origins.contains(idOf(name)))

@@ -16,6 +16,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -398,5 +399,41 @@ class WitnessMemoryTest extends OperatedCluster {
         .isNotEmpty()
         .map(name -> Frame.decode(WitnessEntry.class, cluster.witness.files().get(name), name))
         .allMatch(entry -> Codec.levelOf(WitnessEntry.class, entry) == 4);
+  }
+
+  @Test
+  void theRestoreOfALostDictionaryKeepsItsImportsHold() throws Exception {
+    List<Drive.Image> old = scene.copyDisks();
+    create("lost");
+    call(it -> importPair(it, "lost", "apple", 1));
+    backUp("lost");
+    restore(old);
+    call(it -> it.resume(IDS, 1));
+    restoreBackupAs("lost");
+
+    call(it -> it.resume("lost", 2));
+    State state = stateOf("lost");
+
+    KnownIssue.expectFailure(
+        "restore-ends-a-move-ins-hold", () -> assertThat(state).isEqualTo(State.HELD));
+  }
+
+  @Test
+  void aHistoryThatWasResumedAtOtherAddressesKeepsItsNameToo() throws Exception {
+    List<Drive.Image> old = scene.copyDisks();
+    run(it -> it.rename(IDS, "users"));
+    List<Drive.Image> renamed = scene.copyDisks();
+    cluster.hosts().forEach(Host::retire);
+    Scene.Client elsewhere = startAt("m", old);
+    elsewhere.call(it -> it.resume(IDS, 1));
+    elsewhere.call(it -> load(it, IDS, "apple"));
+    cluster.hosts().forEach(Host::retire);
+
+    startAt("n", renamed).call(it -> it.resume("users", 2));
+    create(IDS);
+    State state = stateOf(IDS);
+
+    KnownIssue.expectFailure(
+        "resumed-history-loses-its-name", () -> assertThat(state).isEqualTo(State.STOPPED));
   }
 }

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.output;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
@@ -13,7 +14,8 @@ record DisplacedManifest(
   /** Fails unless its entry stands, and a later one has done the same work. */
   void check(OutputFolder.Head own) throws IOException {
     LogEntry entry = own.entry();
-    if (folder.has(own) && isSuperseded()) {
+    // Bitmaps have no fingerprints to agree in.
+    if (!Job.sumsUp(manifest.job().command()) && folder.has(own) && isSuperseded()) {
       return;
     }
     String file =

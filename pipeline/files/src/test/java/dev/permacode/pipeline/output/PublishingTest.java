@@ -244,4 +244,18 @@ final class PublishingTest extends OneLake {
         .filteredOn(name -> name.startsWith("m"))
         .containsExactly("m.roaring");
   }
+
+  @Test
+  void aBitmapRunDoesNotTakeARivalsManifestForItsOwn() {
+    String bitmap = " --command bitmap --overwrite";
+    load("a" + bitmap);
+    // Both take one revision, as neither sees the other's note.
+    Lake.Run rival = stallAfter("a b" + bitmap, "names .*/open");
+    Lake.Run loser = stallAfter("a=y" + bitmap, "names .*/open");
+    stallAfter(rival.actor, "create .*/open/.*");
+    stallAfter(loser.actor, "create .*/log/_2");
+    store.uploads.clear();
+    assertThat(finish(rival)).isEmpty();
+    assertThat(finish(loser)).contains("Run this again");
+  }
 }

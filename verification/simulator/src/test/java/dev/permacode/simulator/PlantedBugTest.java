@@ -40,6 +40,14 @@ class PlantedBugTest {
   /** A plant that lasted this many seeds is worth more cores and the optimising compiler. */
   private static final int ELUSIVE = 50;
 
+  /** These name a scripted test, and the storms must catch them too. */
+  private static final Set<String> ALSO_IN_STORMS =
+      Set.of(
+          "R4 a miss is worked out once",
+          "R4 an index that was found on disk proves a miss unchecked",
+          "a restart puts the scrub off",
+          "a version that the witness lacks is called the latest");
+
   /** The most elusive first, or the run would end by waiting for them. */
   static Stream<Plant> plants() {
     return Stream.of(
@@ -53,8 +61,15 @@ class PlantedBugTest {
             HealingPlants.ALL,
             WitnessPlants.ALL)
         .flatMap(List::stream)
+        .flatMap(PlantedBugTest::withStorms)
         .filter(plant -> CHANGED.map(names -> concerns(plant, names)).orElse(true))
         .sorted(Comparator.comparingInt(plant -> -SEEDS.last(plant).orElse(0)));
+  }
+
+  private static Stream<Plant> withStorms(Plant plant) {
+    return ALSO_IN_STORMS.contains(plant.name())
+        ? Stream.of(plant, new Plant(plant.name() + ", in storms", plant.edits()))
+        : Stream.of(plant);
   }
 
   private static boolean concerns(Plant plant, List<String> classes) {

@@ -58,7 +58,7 @@ record Evidence(Map<Mark, String> marks, List<String> caveats, List<InspectedFil
 
   /** The same among these codes alone. */
   void checkMixes() {
-    checkMixes(marks, "Count them apart");
+    checkMixes(marks, "Aggregate each dictionary's in a subquery of its own");
   }
 
   private void checkMixes(Map<Mark, String> all, String advice) {

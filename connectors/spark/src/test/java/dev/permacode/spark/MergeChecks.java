@@ -1,6 +1,7 @@
 package dev.permacode.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -72,6 +73,23 @@ class MergeChecks extends Checks {
 
     KnownIssue.expectFailure(
         "sql-merges-two-dictionaries", () -> assertThatThrownBy(merged::collectAsList));
+  }
+
+  @Test
+  void groupsThatKeepTwoDictionariesApartAreCounted() throws Exception {
+    for (String kind : List.of("users", "devices")) {
+      SparkDictionary.open(spark, client.create(kind + plain.name()).name())
+          .load(spark.sql("SELECT 'ann' AS id, '" + kind + "' AS kind"), "id")
+          .frame()
+          .createOrReplaceTempView(kind);
+    }
+    var apart =
+        spark.sql(
+            "SELECT permacode_bitmap_agg(id_code) FROM (TABLE users UNION ALL TABLE devices) GROUP BY kind");
+
+    KnownIssue.expectFailure(
+        "spark-refuses-sets-that-it-keeps-apart",
+        () -> assertThatCode(apart::collectAsList).doesNotThrowAnyException());
   }
 
   private Executable refused(String reason, String... queries) {

@@ -1,9 +1,19 @@
 package dev.permacode.simulator.log;
 
 import dev.permacode.simulator.world.Violation;
+import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.AnnotationSupport;
+import org.junit.platform.commons.support.HierarchyTraversalMode;
 
 /**
  * Runs one test in a JVM that has a planted bug: {@code log CLASS METHOD} for one of this package,
@@ -12,15 +22,32 @@ import java.lang.reflect.Method;
 public final class OneTest {
   private OneTest() {}
 
-  public static void main(String[] args) throws ReflectiveOperationException {
+  /** As JUnit would, as far as these tests need it. */
+  public static void run(Path temporary, String... args)
+      throws ReflectiveOperationException, IOException {
     String within = "dev.permacode.simulator." + (args[0].equals("log") ? "log." : "");
     Class<?> type = Class.forName(within + args[1]);
     Constructor<?> constructor = type.getDeclaredConstructor();
-    Method test = type.getDeclaredMethod(args[2]);
     constructor.setAccessible(true);
-    test.setAccessible(true);
+    Object instance = constructor.newInstance();
+    for (Field field : AnnotationSupport.findAnnotatedFields(type, TempDir.class)) {
+      field.setAccessible(true);
+      field.set(instance, Files.createTempDirectory(temporary, field.getName()));
+    }
+    List<Method> steps =
+        new ArrayList<>(
+            AnnotationSupport.findAnnotatedMethods(
+                type, BeforeEach.class, HierarchyTraversalMode.TOP_DOWN));
+    steps.add(type.getDeclaredMethod(args[2]));
+    for (Method step : steps) {
+      step.setAccessible(true);
+      step.invoke(instance);
+    }
+  }
+
+  public static void main(String[] args) throws ReflectiveOperationException, IOException {
     try {
-      test.invoke(constructor.newInstance());
+      run(Files.createDirectories(Path.of("target", "planted")), args);
     } catch (InvocationTargetException failed) {
       // A parallel stream throws a copy of the failure, which has no message.
       Throwable caught = failed;

@@ -86,7 +86,8 @@ final class HealingPlants {
           new Plant(
               "a rule that was given up is missed again",
               "test LostRuleTest aRuleThatWasGivenUpStopsNothingAgainNorDoesAnEarlierOne",
-              new Edit("server.catalog.RuleLog", "Math.max(number, other + 1)", "number")),
+              new Edit("server.catalog.RuleLog", "Math.max(number, other + 1)", "number"),
+              new Edit("server.catalog.RuleLog", "keepEarlier(number - other - 1);", "")),
           new Plant(
               "resume takes a code below those that survive",
               "test OldCatalogTest aCodeBelowThoseThatSurviveIsRefusedAndGivesNoVoterUp",

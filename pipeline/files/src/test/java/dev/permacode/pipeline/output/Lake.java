@@ -43,6 +43,7 @@ final class Lake {
     /** When it had left its first note. */
     long began = -1;
 
+    private long firstNoteAt = Long.MAX_VALUE;
     long listedAt = Long.MAX_VALUE;
     boolean hasSurveyed;
     boolean hasCommitted;
@@ -103,6 +104,10 @@ final class Lake {
       if (!begun.contains(emptying)) {
         begun.add(emptying);
       }
+    } else if (method.equals("create")
+        && Note.parse(target.name()) != null
+        && CURRENT.get() != null) {
+      CURRENT.get().firstNoteAt = Math.min(CURRENT.get().firstNoteAt, actors.time);
     } else if (method.matches("delete|publish") && target.name().endsWith(".txt")) {
       assertThatCode(afterChange::run).doesNotThrowAnyException();
     }
@@ -166,7 +171,7 @@ final class Lake {
       LoadLine line =
           run.line.with(outlet.request.revision().number(), run.line.parts(), run.line.rows());
       run.line = line;
-      run.began = actors.time;
+      run.began = run.firstNoteAt;
       if (!begun.contains(line)) {
         begun.add(line);
       }

@@ -316,6 +316,10 @@ final class OverlappingRunsTest {
     LoadLine last =
         isLone || bitmaps ? lines.getFirst() : LoadLine.of("a=z --revision 99 --overwrite");
     if (!new OutputFolder(lake.at("out")).earlierManifests().isEmpty()) {
+      // As the retry does that adopt asks for, where a killed run has begun to delete data.
+      for (String partition : List.of("out/eu", "out/us")) {
+        var _ = new LogWriter(actors, false, "load").settle(new OutputFolder(lake.at(partition)));
+      }
       var _ = Adoption.adopt(lake.at("out"), actors);
     }
     if (!promises.deleted.isEmpty()) {

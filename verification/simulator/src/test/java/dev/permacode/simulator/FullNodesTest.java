@@ -176,7 +176,12 @@ class FullNodesTest {
         1,
         stage -> {
           Cluster cluster = stage.cluster;
-          Host first = stage.old.getFirst();
+          // Spare copies can make a second file, and the count below is for one.
+          Host first =
+              stage.old.stream()
+                  .filter(it -> it.drive().packs().size() == 1)
+                  .findFirst()
+                  .orElseThrow();
           int shards =
               cluster.truth.layout().shardsOf(cluster.memberAt(first).orElseThrow().id()).length;
           AtomicInteger answers = new AtomicInteger();
@@ -200,7 +205,7 @@ class FullNodesTest {
                   }
                 }
               });
-          stage.old.stream().skip(1).forEach(stage::fill);
+          stage.old.stream().filter(it -> !it.equals(first)).forEach(stage::fill);
           cluster.world.runUntil(() -> !stage.gaveUp.isEmpty(), A_WHILE);
           cluster.world.after(Duration.ZERO, lastAnswer.resultNow());
 

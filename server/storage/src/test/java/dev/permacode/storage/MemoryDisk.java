@@ -42,6 +42,8 @@ final class MemoryDisk implements Disk {
   Runnable beforeRead = () -> {};
 
   /** Some tests' files fit its cache, and some don't. */
+  Consumer<byte[]> afterReadingCache = _ -> {};
+
   MemoryDisk() {
     this(256 << 10);
   }
@@ -68,6 +70,7 @@ final class MemoryDisk implements Disk {
       @Override
       public void read(long position, byte[] into, int offset, int length) {
         memory.read(position, into, offset, length);
+        afterReadingCache.accept(into);
       }
 
       @Override

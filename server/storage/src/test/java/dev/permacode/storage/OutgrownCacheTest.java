@@ -11,6 +11,7 @@ import dev.permacode.storage.index.Pairs;
 import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunFilter;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -140,6 +141,21 @@ class OutgrownCacheTest {
     warm();
     assertFindsAll();
     assertThat(run().filter()).isEmpty();
+  }
+
+  @Test
+  void theSecondSearchDoesNotInheritTheFirstOnesCopyOfAPage() {
+    replica.assertAnswers(reference.head(), 0, List.of("reads the outlines"));
+    replica.disk.afterReadingCache =
+        page -> {
+          int salt = Bytes.getInt(page, CHECKED_BYTES) ^ Bytes.checksum(page, 0, CHECKED_BYTES);
+          // Every bucket is empty, as if that had happened just after the page was checked.
+          Arrays.fill(page, 2 * Long.BYTES, CHECKED_BYTES, (byte) 0);
+          Bytes.setInt(page, CHECKED_BYTES, salt ^ Bytes.checksum(page, 0, CHECKED_BYTES));
+          replica.disk.afterReadingCache = _ -> {};
+        };
+    assertThatThrownBy(() -> replica.findNew(0, reference.head(), Reference.toStrings(ids(0, 1))))
+        .hasMessageContaining("Two searches");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.permacode.storage.index;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of runs that a search has had from the disk, so that its second search need not read
@@ -25,21 +26,28 @@ public final class HeldPages {
     return mostPages > 0;
   }
 
-  boolean has(Run run, int number) {
-    return !pages.isEmpty() && pages.containsKey(new Name(run, number));
+  boolean has(Run run, int number, Run.Copy copy) {
+    return find(run, number, copy) != null;
   }
 
   /** Reads a page from here, or else from the cache, and checks it. */
-  void read(Run run, int number, RunPage into) {
-    byte[] held = pages.isEmpty() ? null : pages.get(new Name(run, number));
+  void read(Run run, int number, Run.Copy copy, RunPage into) {
+    byte[] held = find(run, number, copy);
     if (held != null) {
       System.arraycopy(held, 0, into.bytes, 0, held.length);
       into.open(run, number);
       return;
     }
     into.read(run, number);
-    if (pages.size() < mostPages && !run.staysInMemory(number)) {
-      pages.put(new Name(run, number), into.bytes.clone());
+    if (copy == Run.Copy.FIRST && pages.size() < mostPages && !run.staysInMemory(number)) {
+      // Not a clone: a wrong bit in the first search's copy would then mislead both.
+      byte[] own = new byte[RunPage.BYTES];
+      run.read((long) number * RunPage.BYTES, own, 0, own.length);
+      pages.put(new Name(run, number), own);
     }
+  }
+
+  private byte @Nullable [] find(Run run, int number, Run.Copy copy) {
+    return copy == Run.Copy.FIRST || pages.isEmpty() ? null : pages.get(new Name(run, number));
   }
 }

@@ -57,7 +57,7 @@ public final class RunReader {
     }
     for (int i = from; i < to; i++) {
       int number = outline.pageOf(Pairs.first(wanted.get(i)));
-      if (!held.has(run, number)) {
+      if (!held.has(run, number, copy)) {
         run.want(ranges, number, 1);
       }
     }
@@ -72,7 +72,7 @@ public final class RunReader {
       for (int next = from; next < to; ) {
         long fingerprint = Pairs.first(keys[next]);
         int number = outline.pageOf(fingerprint);
-        held.read(run, number, page);
+        held.read(run, number, copy, page);
         if (fingerprint > page.highest || (number > 0 && fingerprint <= page.lowest)) {
           throw run.damaged("has changed in memory");
         }
@@ -80,7 +80,7 @@ public final class RunReader {
         // Equal fingerprints may run on into the next pages.
         while (Pairs.first(keys[end - 1]) == page.highest && number + 1 < run.header.pages()) {
           next = endThrough(page.highest - 1, keys, next, end);
-          held.read(run, ++number, page);
+          held.read(run, ++number, copy, page);
           end = probePage(keys, next, to, matches);
         }
         next = end;

@@ -6,9 +6,7 @@
 
 **Cause:** `Globs.checkNoneRestatedBeside` blurs every number in the names, even those that all PATHs share.
 
-**Fix:** The numbers that all names start with are kept, unless the names share a tail such as `-clicks`. Keeping them always would bring [a wrong count](glob-misses-restated-hour-in-shared-folder.md) back for `*-clicks.csv`.
-With no tail, a `*` finds the renamed files too.
+**Tried and undone:** Keeping the numbers that all names start with ended the refusal. But `2027-01-??-??.csv` gives the same arguments as `2027-01-01-*` if all of the other days' files are restated, and it then passed with a short count.
+The right count wins, so the refusal stays. [A shell's glob](shells-glob-cannot-be-known.md) has both uses side by side.
 
-**Test:** `RevisionsTest.oneDaysGlobMissesItsOwnRestatedHourAndNoOtherDays`, and [the script](../../verification/known-issues/cases/fixed/one-days-glob-is-refused-for-another-days-revision.sh).
-
-**Cost:** `2027-01-??-??.csv` gives the same arguments as `2027-01-01-*` if all of the other days' files are restated, and now passes too. [A shell's glob](shells-glob-cannot-be-known.md) has what is left.
+**Test:** [The script](../../verification/known-issues/cases/one-days-glob-is-refused-for-another-days-revision.sh) is expected to fail. `RevisionsTest.aGlobMissesADayWhoseFilesAreAllRestated` guards the count.

@@ -2,7 +2,7 @@
 
 **Found by** independent testers (models). This is what is left of [three](pattern-with-one-match-skips-a-failed-hour.md) [other](glob-misses-restated-hour-in-shared-folder.md) [bugs](respelled-text-groups-split.md).
 
-**How it shows.** A count lacks a failed or restated hour, or a group in another spelling. In the last row, a sound read is refused instead.
+**How it shows.** A count lacks a failed or restated hour, or a group in another spelling. In the last two rows, a sound read is refused instead.
 
 **No fix.** The shell expands the pattern, so each pair gives the same arguments over the same files. In S3 the command has the pattern, and is exact.
 
@@ -10,7 +10,7 @@
 |---|---|---|
 | `*/all.roaring`, where `mon` has one, and `tue` has failed or spells it `All` | `clicks/all.roaring`, typed beside the unrelated `views` | Taken |
 | `*-ads.csv`, where `7-ads.csv` lies beside `8-ads.r2.csv` | `7-ads.csv`, typed | Taken |
-| `01-??-??.csv`, where every file after the first day's is restated | `01-01-*` | Taken |
+| `01-??-??.csv`, where every file after the first day's is restated | `01-01-*` | [Refused](one-days-glob-is-refused-for-another-days-revision.md) |
 | `*-ads.csv` in the same folder | `01-01-*`, where the names end in `-ads.csv` | Refused |
 
-**Test.** `OpenIssuesTest`, whose tests are expected to fail, and `RevisionsTest.oneDaysGlobMissesItsOwnRestatedHourAndNoOtherDays`.
+**Test.** `OpenIssuesTest`, whose tests are expected to fail, and `RevisionsTest.aGlobMissesADayWhoseFilesAreAllRestated`.

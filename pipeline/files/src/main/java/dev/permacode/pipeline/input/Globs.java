@@ -179,7 +179,8 @@ public final class Globs {
     }
     // Hours 10 and 11 have a digit in common that their pattern need not have had.
     List<String> given = files.stream().map(Location::name).toList();
-    for (UnaryOperator<String> blur : List.of(UnaryOperator.<String>identity(), blurFor(given))) {
+    for (UnaryOperator<String> blur :
+        List.of(UnaryOperator.<String>identity(), name -> NUMBER.matcher(name).replaceAll("0"))) {
       Predicate<String> narrowest = narrowestPattern(given.stream().map(blur).toList());
       Predicate<String> admits = name -> narrowest.test(blur.apply(name));
       if (leftOut.values().stream()
@@ -191,19 +192,6 @@ public final class Globs {
         }
       }
     }
-  }
-
-  /**
-   * Hides the numbers that a pattern may have left open. {@code *-clicks.csv} leaves all open. But
-   * {@code *.csv} finds renamed files too, so without such a tail only those that differ count.
-   */
-  private static UnaryOperator<String> blurFor(List<String> names) {
-    String tail = commonStart(names.stream().map(Formats::stem).map(Globs::reversed).toList());
-    String fixed = tail.matches("[0-9]*") ? commonStart(names).replaceFirst("[0-9]+\\z", "") : "";
-    return name ->
-        name.startsWith(fixed)
-            ? fixed + NUMBER.matcher(name.substring(fixed.length())).replaceAll("0")
-            : name;
   }
 
   /** With the start and the end that all of the names have. */

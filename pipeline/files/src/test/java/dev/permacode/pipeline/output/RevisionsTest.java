@@ -131,7 +131,7 @@ final class RevisionsTest extends OneLake {
   }
 
   @Test
-  void oneDaysGlobMissesItsOwnRestatedHourAndNoOtherDays() throws IOException {
+  void aGlobMissesADayWhoseFilesAreAllRestated() throws IOException {
     load("01-10 01-11 01-10-ads 01-11-ads --id first --append");
     load("02-10 02-10-ads --id second --append --revision 2");
     assertThatThrownBy(
@@ -142,9 +142,7 @@ final class RevisionsTest extends OneLake {
     load("01-10 01-11 --id first --append --out plain");
     load("02-10 --id second --append --revision 2 --out plain");
     Selection day = Selection.of(lake.at("plain/01-10.txt"), lake.at("plain/01-11.txt"));
-    assertThat(Inputs.ofCodes(day).files()).hasSize(2);
-    load("01-9 --id third --append --revision 2 --out plain");
-    assertThatThrownBy(() -> Inputs.ofCodes(day)).hasMessageContaining("01-9.r2.txt");
+    assertThatThrownBy(() -> Inputs.ofCodes(day)).hasMessageContaining("02-10.r2.txt");
   }
 
   @Test

@@ -12,6 +12,6 @@ the open ones' pieces could take a quarter of the heap (`Loads`), and staging [w
 The first form let a dictionary have only one load while the room was taken. Another tester (a model) found that a paused writer then stopped its dictionary for a minute. Letting one more in every 3 s
 brought the first bug back: 139 of 512 committed. Now that is allowed only if the other dictionaries don't fill the room, or the loads inside lack their writers.
 
-**Test:** `EntranceTest` and `SlowNodesTest`. The tester's script depends on the machine's speed, so it was run by hand.
+**Test:** `EntranceTest` and `SlowNodesTest`. The tester's script depends on the machine's speed, so it was run by hand: 450 loads committed, 62 failed as unavailable, and no collection left the heap full. No test in the suite covers the limit on open loads.
 
 **Cost:** Fewer than 1,024 loads may be open on small nodes. One that waits to open for longer than its `--timeout` fails with status 1.

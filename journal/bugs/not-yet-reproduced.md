@@ -37,7 +37,6 @@ From independent testers (models) and from reading. None has a script with a con
 - `forget` of a deleted partition that was its own `--out` records nothing, so a retry brings it back. A run at revision 1 into a new subfolder of a restated folder is accepted. Each was seen once.
 - On AWS, the later of two overlapping runs of `bitmap` or `export` may [lose its file](../s3.md) to the other's upload. Our readers refuse that file, and other programs would not.
 - `restore --version` and then `resume --after` may retire codes that the rule lists as strays, so that `encode` fails.
-- `SlowDisksTest` with seed 4, which the suite doesn't run, had two strikes and not one.
 - A voter may fail to replay its log if an entry needs a sealed file that it has lost, and that the others have since deleted.
 
 ## Erasing, credentials and backups

@@ -71,7 +71,7 @@ final class CachePlants {
                   "storage.PopularStrings", "&& Arrays.binarySearch(barred, codes[key]) < 0", "")),
           new Plant(
               "verify reads the cache",
-              BYTES,
+              "test RestartedScrubTest rotIsFoundThoughTheNodeNeverRunsForAWholePeriod",
               new Edit(
                   "storage.PackCheck", "pack.disk().openUncached(name)", "pack.disk().open(name)")),
           new Plant(

@@ -17,6 +17,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskSpeed;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,9 +53,9 @@ class SlowDisksTest implements Observer {
   private record Hour(Duration time, int strikes, long offered) {}
 
   private static final int SEED = Integer.getInteger("seed", 1);
-  private final Scene scene = new Scene(SEED, NODES, 8 * NODES, 32 << 20);
-  private final Random random = new Random(SEED);
-  private final List<String> known = fresh(240_000);
+  private Scene scene;
+  private Random random;
+  private List<String> known;
   private final Map<String, Long> codes = new HashMap<>();
   private long offered;
   private long struckAtNanos = Long.MAX_VALUE;
@@ -63,6 +64,14 @@ class SlowDisksTest implements Observer {
   private long lastAnswerNanos;
 
   SlowDisksTest() {
+    begin(SEED);
+  }
+
+  private void begin(int seed) {
+    scene = new Scene(seed, NODES, 8 * NODES, 32 << 20);
+    random = new Random(seed);
+    known = fresh(240_000);
+    codes.clear();
     load(known);
     scene.world.runFor(Duration.ofSeconds(10));
     scene.cluster.runDisksAt(new DiskSpeed(60, 1 << 15, Duration.ofMillis(1), 64));
@@ -116,6 +125,19 @@ class SlowDisksTest implements Observer {
 
     assertThat(load(known.subList(0, 120)).strikes).isOne();
     assertThat(Duration.ofNanos(struckAtNanos - start)).isLessThan(Duration.ofSeconds(8));
+  }
+
+  /** About one seed in seven shows it, and which ones changes with the product. */
+  @Test
+  void norDoesItStrikeASoundNodeOnAnySeed() throws Exception {
+    int strikes = 1;
+    for (int seed = 2; seed <= 60 && strikes == 1; seed++) {
+      begin(seed);
+      scene.host(NODES - 1).drive().slowBy(100_000);
+      strikes = load(known.subList(0, 120)).strikes;
+    }
+    int last = strikes;
+    KnownIssue.expectFailure("stragglers-are-misjudged", () -> assertThat(last).isOne());
   }
 
   @Test

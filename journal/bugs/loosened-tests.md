@@ -94,5 +94,36 @@ Seeds with several dictionaries had skipped the drills and the check of freed sp
 | `FlippedBitDrill` | It flips bucket bits too, and skips its wait in a quarter of the runs. |
 | `SlowDisksTest` on seeds 1 to 20 | [Five fail](stragglers-are-misjudged.md). |
 
-Two changes have had no second reader. The plant "verify reads the cache" now falls to `RestartedScrubTest`. The sweep of bytes had stopped catching it, and why was not traced, so this is less strict.
+The plant "verify reads the cache" now falls to `RestartedScrubTest`. The sweep of bytes had stopped catching it, and why was not traced, so this is less strict.
 `OutgrownCacheTest` checks the run before its first search, which would otherwise leave it in the cache.
+
+## A second reading of those changes
+
+A second reader (a model) judged the changes after 7ea4bcbc, through b80a9e4d.
+
+| Change | What was run | Verdict |
+|---|---|---|
+| MISSED of `Promises` excuses a replay (e5a19614) | A plant that takes a run with a late file for a replay | As strict. Five tests catch it. FORGOTTEN and the rule for retries are stricter, and ONCE is new. |
+| `Lake` dates a run by its first note, and the model settles partitions before its last `adopt` (ec889cdb) | Seed 9001209, with real retries in place of the settling: `adopt` then succeeds | The model was wrong. But no test shows that a retry does that settling. |
+| `FloorsTest`, `NotesTest`, `RevisionsTest`, `WholeOutputsTest` | Read only | Each follows a stricter rule. The test of an hour's cost now has files of distinct sizes, since equal ones do cost more. |
+| `BitmapFoldersTest` has `day=1` for `mon`; `RevisionsTest` refuses one day's glob (f97188ac) | Read only | Each follows a fix that was undone. The old stories are expected failures. |
+| `BackupsTest` lost its proof that it can see the value, once blocks were encrypted | Read only | Less strict: nothing in CI could see an erased value in a backup. It has been mended, and decrypts them. Two scripts in `fixed/` still search only plain bytes. |
+| `Lifetime` adds `--erase-again` once it is refused, and two tests of backups always do | Read only | As strict. `Lifetime` also requires that refusal, but would miss a needless one after any erasure. |
+| `AlterDrill` excuses a writer's `HALTED` | Read only | As strict: only after a stop that the drill has seen, which needs a witness. |
+| The plants of R4's index, R7 and R10 follow the source | Each | As strict: all five are caught. R10's third edit is now what the product does. It falls to `AllIsWell`, so it shows nothing of `DurableOnAMajority`. |
+| The plant of a rule that was given up has a second edit, and scripts must pass unplanted (479658fe, bb87e9a9) | Read only | Stricter. Three new plants of the witness name scripts, so the storms need not catch them. |
+| The plant "verify reads the cache" left the sweep (b80a9e4d) | Read only | **Less strict, and not approved.** The sweep may have stopped seeing damage that only the device has. |
+| `FullNodesTest` starts with a holder that has one file (16dd9350) | Read only | The set-up was wrong, since its count of answers is for one file. The assertions are the same. |
+| `OutgrownCacheTest`, `ChangedMemoryTest`, `CommitRecordTest`, `TreeTest`, and the script that now loses a sealed file's twin too | Read only | As strict |
+| `BackupRequestsTest`, `PermissionsTest` and `CallersRightsTest` give way to one table of rights | Read only | Stricter on who is refused. They no longer check the refusals' words. |
+| The scripts of a new node's drain, a part that can't write and a relay's cut link became Java tests | Read only | Each tests the cause. |
+| The script of loads in many dictionaries was deleted, and that of small dictionaries ends at the first refusal | Read only | **Less strict, and not approved.** Neither shows in CI that a real node's heap holds the loads and dictionaries that it accepts. |
+
+The first five checks of the table before are indeed back, by reading. So are `AlterDrill` with a witness, both checks of `SpoiltCopyTest`, and the drills with several dictionaries, though those load only the first. Two are not wholly back:
+
+- **Six plants that only scripts had to catch.** The storms catch four, by seeds 20 to 53, and this reader made `PlantedBugTest` require that. "A new index is let out" and "a rescue doesn't wait" survive seeds 1 to 200.
+- **`SlowDisksTest`** must pass on seed 1 alone. At 22d97547 its three tests that count strikes failed on seeds 4, 11 and 14 of the twenty. The expected failure covers the second strike.
+  No test covers the others: a node that is ten times slower gets no strike, or makes a load take 58 s for a limit of 28, and a hung disk is struck after over 3 s for a limit of 1.
+
+Two promises are narrower. A client works with the next release's nodes only "unless the changelog says otherwise", since 0.5.0's `backup` may fail after `upgrade`.
+And fewer than 1,024 loads may be open [on small nodes](loads-in-many-dictionaries-swamp-a-node.md). `docs/promises.md` only lost an exception.

@@ -79,7 +79,7 @@ public final class Turns implements Gate {
 
   private void deal() {
     while (holders.size() < atOnce && (spares().findAny().isPresent() || !queue.isEmpty())) {
-      Turn next = spares().findFirst().orElseGet(() -> call(queue.first()));
+      Turn next = spare == null ? earliestWithoutTurn() : spare;
       holders.add(next);
       next.giveSpareBack();
     }
@@ -95,6 +95,13 @@ public final class Turns implements Gate {
     if (spareForLoad == null) {
       spareForLoad = nextLoadOfAnotherDictionary().map(this::call).orElse(null);
     }
+  }
+
+  /** A load may pass others to the spare, but not to a turn, or they could wait for ever. */
+  private Turn earliestWithoutTurn() {
+    return spareForLoad != null && queue.lower(spareForLoad) == null
+        ? spareForLoad
+        : call(queue.first());
   }
 
   private Stream<Turn> spares() {

@@ -11,10 +11,10 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -219,7 +219,7 @@ public final class WitnessFiles {
    * too, so that one cluster can't stop all that share the store.
    */
   public SortedMap<String, WitnessEntry> readStrangers(Contents listed, Set<Long> origins) {
-    SortedSet<Long> unread = new TreeSet<>(listed.contestants(origins));
+    NavigableSet<Long> unread = new TreeSet<>(listed.contestants(origins));
     SortedMap<String, WitnessEntry> entries = new TreeMap<>();
     List<String> wanted = listed.strangers();
     for (int tries = 1; ; tries++) {

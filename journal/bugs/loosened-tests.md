@@ -127,3 +127,8 @@ The first five checks of the table before are indeed back, by reading. So are `A
 
 Two promises are narrower. A client works with the next release's nodes only "unless the changelog says otherwise", since 0.5.0's `backup` may fail after `upgrade`.
 And fewer than 1,024 loads may be open [on small nodes](loads-in-many-dictionaries-swamp-a-node.md). `docs/promises.md` only lost an exception.
+
+After that reading, with no second reader:
+
+- The plant "a filter's blocks are read unchecked" survived at 8f121637. `CachedPairsTest.flippedBitsInAFilterHideNoString` now repeats its unchanged round eight times, which catches it.
+- A message of several lines made seed 7's trace differ from its printed form. The trace now gives each event one line, and the test is unchanged.

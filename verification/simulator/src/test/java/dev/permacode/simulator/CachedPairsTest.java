@@ -87,9 +87,12 @@ class CachedPairsTest {
 
   @Test
   void flippedBitsInAFilterHideNoString() {
-    scene.world.runFor(Duration.ofSeconds(20));
-    scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
-    assertThat(load(IDS, all)).isEqualTo(codesOfAll);
+    // One round may strike no bit that a string needs.
+    for (int round = 0; round < 8; round++) {
+      scene.world.runFor(Duration.ofSeconds(20));
+      scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
+      assertThat(load(IDS, all)).isEqualTo(codesOfAll);
+    }
   }
 
   @Test

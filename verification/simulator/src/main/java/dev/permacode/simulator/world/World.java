@@ -84,7 +84,7 @@ public final class World {
   /** The text is built only when someone reads the trace, so it must not change anything. */
   public void log(String who, Supplier<String> text) {
     if (trace != null) {
-      trace.accept("%11.6f %-9s %s".formatted(nanos / 1e9, who, text.get()));
+      trace.accept("%11.6f %-9s %s".formatted(nanos / 1e9, who, text.get().replaceAll("\\R", " ")));
     }
   }
 

@@ -16,7 +16,12 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spelling;
+import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.core.wire.Codec;
+import dev.permacode.records.Frame;
+import dev.permacode.records.RuleRecord;
+import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -119,6 +124,48 @@ class ErasedIdsTest {
     assertThatThrownBy(() -> ids.load(asInteger, of(cell))).hasMessageContaining("erased");
     assertThat(ids.load(of("00042")).codes().array()).isEqualTo(code.array());
     ids.load(asInteger.withReading(Reading.EXACT.withKind(ValueKind.INTEGER)), of("7"));
+  }
+
+  private Reply.Versions newest(Dictionary ids) {
+    return client.context().ask(new CatalogRequest.Latest(ids.id(), false, 0, ""));
+  }
+
+  @Test
+  void aRunsOwnKindIsRefusedIfAnOldSurveyPassedOverAnErasedId() throws Exception {
+    // 0.5.0 reported both strings as scanned, with only the spelling of the one that was left.
+    Dictionary plain = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "54321", "12345");
+    erase(plain.latest(), "54321");
+    Spellings reported = newest(plain).state().spellings();
+    Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "00042", "12345");
+    Codes code = ids.latest().encode(of("00042"));
+    Head before = newest(ids).lineage().head();
+    client.context().ask(new CatalogRequest.Erase(ids.id(), before, new int[1], code.array(), ""));
+    Head after = newest(ids).lineage().head();
+    client.context().ask(new CatalogRequest.Survey(ids.id(), after, 0, reported));
+    LoadOptions asInteger =
+        LoadOptions.defaults().withReading(Reading.DEFAULT.withKind(ValueKind.INTEGER));
+
+    KnownIssue.expectFailure(
+        "old-survey-hides-an-erased-spelling",
+        () -> assertThatThrownBy(() -> ids.load(asInteger, of("00042"))));
+  }
+
+  @Test
+  void aBackupOfTheEarlierReleaseCanReadTheRulesAfterAnErasure() throws Exception {
+    Dictionary ids = holding(Rule.DEFAULT, "42", "7");
+    assertThat(formatOfRulesForBackup(ids)).isLessThanOrEqualTo(4);
+    erase(ids.latest(), "42");
+    int format = formatOfRulesForBackup(ids);
+
+    KnownIssue.expectFailure(
+        "old-backup-is-refused-after-an-alter", () -> assertThat(format).isLessThanOrEqualTo(4));
+  }
+
+  /** Asks as 0.5.0 does, which reads formats up to 4. */
+  private int formatOfRulesForBackup(Dictionary ids) {
+    Head head = newest(ids).lineage().head();
+    Reply.Records sent = client.context().ask(new CatalogRequest.ReadRecords(ids.id(), 1, head));
+    return Codec.levelOf(RuleRecord.class, Frame.decode(RuleRecord.class, sent.rules(), "A rule"));
   }
 
   @Test

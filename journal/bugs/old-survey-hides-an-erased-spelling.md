@@ -1,0 +1,11 @@
+# An id that 0.5.0 erased and then surveyed can get a second code
+
+**Found by:** the developer (a model) who fixed [its relative](erased-id-gets-a-second-code-after-alter.md).
+
+**How it shows:** 0.5.0 erases `00042` from a dictionary of `bytes`, and later surveys it for a run's own `--as`. A load of `00042` with `--as integer` then gives it a new code.
+
+**Cause:** That survey counted the erased string as covered, though it couldn't read it. So nothing records that an id had leading zeros.
+
+**Open:** Today's surveys record that they met such a string. But 0.5.0's left the same records as a sound survey before the erasure, so that fix misses them. Meanwhile, load such a dictionary without `--as`, and erase those ids again.
+
+**Test:** `ErasedIdsTest.aRunsOwnKindIsRefusedIfAnOldSurveyPassedOverAnErasedId`, which is expected to fail. It sends the erasure and the survey as 0.5.0 would.

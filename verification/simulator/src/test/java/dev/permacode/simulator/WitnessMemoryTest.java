@@ -211,6 +211,27 @@ class WitnessMemoryTest extends OperatedCluster {
   }
 
   @Test
+  void aDroppedRestoreOfAnotherHistoryStopsItsRelative() {
+    backUp(IDS);
+    run(it -> it.drop(IDS));
+    List<Drive.Image> without = scene.copyDisks();
+    restoreBackupAs(IDS);
+    call(it -> it.resume(IDS, 1));
+    List<Drive.Image> first = scene.copyDisks();
+    restore(without);
+    restoreBackupAs(IDS);
+    call(it -> it.resume(IDS, 1));
+    assertThat(load(IDS, "apple")).isEqualTo(2);
+    run(it -> it.drop(IDS));
+
+    restore(first);
+
+    failure(Kind.HALTED, it -> load(it, IDS, "banana"));
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "banana")).isEqualTo(3);
+  }
+
+  @Test
   void aLaterDictionaryOfItsNameForksNoWitnessedVersion() {
     List<Drive.Image> old = scene.copyDisks();
     create("next");

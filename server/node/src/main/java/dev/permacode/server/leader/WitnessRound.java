@@ -252,6 +252,7 @@ final class WitnessRound {
     sightings.hearRules("the witness", lost.stream().map(it -> it.rule().toAlteredRule()).toList());
     owed.forEach(this::bringBackHold);
     forks.forEach(this::stopAll);
+    seen.forEach(this::stopOutrunRelatives);
     gone = lastOfEach(seen.stream().flatMap(each -> toCarry(each, owed.contains(each))));
     return gone;
   }
@@ -324,8 +325,17 @@ final class WitnessRound {
     }
   }
 
-  String evidenceOf(Reached lost) {
+  private void stopOutrunRelatives(Reached seen) {
+    for (long relative : standing.relativesOutrunBy(seen)) {
+      if (catalog.closure(relative).isEmpty()) {
+        Closure stop = new Closure(relative, evidenceOf(seen), seen.head().size());
+        LOG.log(Level.ERROR, stop.evidence());
+        office.propose(new Command.Close(List.of(stop)));
+      }
+    }
+  }
 
+  String evidenceOf(Reached lost) {
     return "The catalog has lost committed history: the witness %s has seen %s '%s', with codes up to %d."
         .formatted(witness, whatIsLost(lost), lost.name(), lost.head().size());
   }

@@ -296,6 +296,24 @@ public final class Standing {
         .orElse(0);
   }
 
+  /**
+   * The catalog's other dictionaries of its identity that could give its codes again. Even its drop
+   * frees none. A fresh restore is left to its resume.
+   */
+  public long[] relativesOutrunBy(Reached seen) {
+    synchronized (catalog) {
+      if (catalog.has(seen.dictionary()) || seen.head().version() == 0) {
+        return new long[0];
+      }
+      return catalog.topology().layouts().stream()
+          .filter(it -> it.spec().origin() == seen.origin())
+          .mapToLong(it -> it.spec().id())
+          .filter(it -> catalog.restoredRule(it).isEmpty())
+          .filter(it -> !catalog.lineage(it).accountsFor(seen.head().toHead()))
+          .toArray();
+    }
+  }
+
   /** Whether it has gone on an operator's word. */
   public boolean isDropped(Reached seen) {
     return !catalog.has(seen.dictionary())

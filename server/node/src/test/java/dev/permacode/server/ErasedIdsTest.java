@@ -151,14 +151,22 @@ class ErasedIdsTest {
   }
 
   @Test
-  void aBackupOfTheEarlierReleaseCanReadTheRulesAfterAnErasure() throws Exception {
+  void aBackupOfTheEarlierReleaseCanReadTheRulesAfterAnErasure() {
     Dictionary ids = holding(Rule.DEFAULT, "42", "7");
     assertThat(formatOfRulesForBackup(ids)).isLessThanOrEqualTo(4);
     erase(ids.latest(), "42");
-    int format = formatOfRulesForBackup(ids);
 
-    KnownIssue.expectFailure(
-        "old-backup-is-refused-after-an-alter", () -> assertThat(format).isLessThanOrEqualTo(4));
+    assertThat(formatOfRulesForBackup(ids)).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void aBackupOfTheEarlierReleaseCanReadTheRulesAfterAnAlterThatFoundAStray() {
+    Dictionary ids = holding(Rule.DEFAULT, "+42", "7", "8");
+
+    ids.alter(ValueKind.INTEGER);
+    assertThat(newest(ids).values().rule().lockedStrays()).isNotEmpty();
+
+    assertThat(formatOfRulesForBackup(ids)).isLessThanOrEqualTo(4);
   }
 
   /** Asks as 0.5.0 does, which reads formats up to 4. */

@@ -19,9 +19,12 @@ import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +108,49 @@ class LostErasuresTest extends OperatedCluster {
     load(IDS, "dee");
     restore(resumed);
     call(it -> it.resume(IDS, 4));
+  }
+
+  private static Strings decodeAnn(Permacode client) {
+    return client.dictionary(IDS).at(1).decode(new Codes(new long[] {1}));
+  }
+
+  @Test
+  void aStoppedDictionaryDecodesNothingWhileItLacksAKnownErasure() {
+    List<Drive.Image> old = scene.copyDisks();
+    erase("ann");
+    restore(old);
+
+    assertThat(failure(Kind.HALTED, LostErasuresTest::decodeAnn)).contains("--erase-again");
+    Codes codes = call(it -> it.dictionary(IDS).at(1).encode(Strings.of(List.of("ann"))));
+    assertThat(codes.array()).containsExactly(1);
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
+    assertThat(call(LostErasuresTest::decodeAnn).text(0)).isEqualTo("ann");
+  }
+
+  @Test
+  void norDoesItWhileItsNodesStart() {
+    List<Drive.Image> old = scene.copyDisks();
+    erase("ann");
+    IntStream.range(0, old.size()).forEach(each -> scene.host(each).stopWith(old.get(each)));
+    cluster.hosts().forEach(Host::startIfDown);
+
+    List<CompletableFuture<Strings>> reads = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      reads.add(scene.new Client().start(LostErasuresTest::decodeAnn));
+      scene.world.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it)).isCompletedExceptionally());
+  }
+
+  @Test
+  void aStoppedDictionaryThatLacksOnlyLoadsStillDecodes() {
+    erase("bob");
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "cy");
+    restore(old);
+
+    assertThat(call(LostErasuresTest::decodeAnn).text(0)).isEqualTo("ann");
   }
 
   private CompletableFuture<Strings> decodeAtAVoterThatMissedTheErasure() {

@@ -6,6 +6,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +24,12 @@ public final class LastErasure {
 
   private static final Duration TO_ASK_EVERY_VOTER = Duration.ofSeconds(1);
 
-  private record Word(long version, long askedAtNanos, boolean isLeaders) {}
+  /** Both are 0 if there is none. */
+  record Erasure(long version, long era) {
+    static final Erasure NONE = new Erasure(0, 0);
+  }
+
+  private record Word(Erasure erasure, long askedAtNanos, boolean isLeaders) {}
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -34,45 +40,51 @@ public final class LastErasure {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
     this.asking = new Permits(scheduler, 1);
-    this.word = new Word(0, scheduler.nanoTime() - TRUSTED_FOR.toNanos(), true);
+    this.word = new Word(Erasure.NONE, scheduler.nanoTime() - TRUSTED_FOR.toNanos(), true);
   }
 
-  /** Its version, or 0. */
-  long get() {
+  Erasure get() {
     long now = scheduler.nanoTime();
-    return isFreshAt(now) ? word.version : asking.call(() -> renewFor(now));
+    return isFreshAt(now) ? word.erasure : asking.call(() -> renewFor(now));
   }
 
   private boolean isFreshAt(long nanos) {
     return nanos - word.askedAtNanos < TRUSTED_FOR.toNanos();
   }
 
-  private long renewFor(long nanos) {
+  private Erasure renewFor(long nanos) {
     if (!isFreshAt(nanos)) {
       Word last = word;
-      word = ask(last.version, last.isLeaders ? TO_FIND_A_LEADER : TO_ASK_EVERY_VOTER);
+      word = ask(last.erasure, last.isLeaders ? TO_FIND_A_LEADER : TO_ASK_EVERY_VOTER);
     }
-    return word.version;
+    return word.erasure;
   }
 
   /** Any voter tells of a later erasure, and only the leader that there is none. */
-  private Word ask(long known, Duration patience) {
+  private Word ask(Erasure known, Duration patience) {
     long start = scheduler.nanoTime();
+    Reply.Located told;
     try {
-      long told =
+      told =
           shardMap
               .context
               .catalog()
               .call(
-                  new CatalogRequest.Locate(shardMap.spec.id(), new long[0], known + 1),
-                  Collections.min(List.of(patience, shardMap.context.options().timeout())))
-              .lastErasure();
-      return told > known ? ask(told, patience) : new Word(told, start, true);
+                  new CatalogRequest.Locate(shardMap.spec.id(), new long[0], known.version + 1),
+                  Collections.min(List.of(patience, shardMap.context.options().timeout())));
     } catch (PermacodeException noLeader) {
       if (noLeader.kind() != Kind.HALTED) {
         noLeader.rethrowUnless(Kind.UNAVAILABLE);
       }
       return new Word(known, start, false);
     }
+    if (told.lacksAnErasure()) {
+      throw new PermacodeException(
+          Kind.HALTED,
+          "'%s' has lost an erasure, so decoding could show erased values. Put the newest folders back, or resume it with --erase-again and repeat the erasure. See 'permacode status'."
+              .formatted(shardMap.spec.name()));
+    }
+    Erasure newest = new Erasure(told.lastErasure(), told.erasureEra());
+    return newest.version > known.version ? ask(newest, patience) : new Word(newest, start, true);
   }
 }

@@ -216,7 +216,7 @@ public final class Lookups {
     Strings found =
         new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
     int[] indexOfRank = new int[ranks];
-    long erasure = ranks == 0 ? 0 : lastErasure.get();
+    LastErasure.Erasure erasure = ranks == 0 ? LastErasure.Erasure.NONE : lastErasure.get();
     router.deliver(
         codeMap.stretches(version, distinct, ranks),
         some -> {
@@ -343,7 +343,7 @@ public final class Lookups {
 
   private Router.Shipment<Stretch> decoding(
       Head version,
-      long erasure,
+      LastErasure.Erasure erasure,
       List<Stretch> stretches,
       long[] distinct,
       Strings found,
@@ -354,7 +354,8 @@ public final class Lookups {
     Arrays.setAll(counts, i -> stretches.get(i).count());
     byte[] codes = PackedCodes.pack(Stretch.members(stretches, distinct));
     return new Router.Shipment<>(
-        new NodeRequest.Decode(shardMap.spec.id(), version, shards, counts, codes, erasure),
+        new NodeRequest.Decode(
+            shardMap.spec.id(), version, shards, counts, codes, erasure.version(), erasure.era()),
         (blocks, route) -> {
           int first = found.count();
           blocks.forEach(block -> PackedBlock.unpack(block, found));

@@ -175,7 +175,9 @@ public final class Facts {
         previous = version;
       }
     }
-    return new Reply.Located(spreads, catalog.lastErasure(request.dictionary()));
+    long erasure = catalog.lastErasure(request.dictionary());
+    long era = catalog.lineage(request.dictionary()).eraOf(erasure);
+    return new Reply.Located(spreads, erasure, era, false);
   }
 
   public Reply.Changes history(CatalogRequest.History request) {
@@ -236,7 +238,7 @@ public final class Facts {
       frames.add(Frame.encode(VersionRecord.class, record));
       bytes += record.weight();
     }
-    return new Reply.Records(rules.frame(), frames);
+    return new Reply.Records((request.format() < 5 ? rules.inFormatFour() : rules).frame(), frames);
   }
 
   private static boolean hasRoom(List<?> versions, int bytes) {

@@ -29,7 +29,7 @@ public final class LostErasures {
 
   public static void requireWord(CatalogRequest.Resume word, AlteredRule own, long newest) {
     if (newest > own.erasedMillis() && !word.eraseAgain()) {
-      throw refusal("'" + word.name() + "'", "");
+      throw refusal("'" + word.name() + "' lacks", "");
     }
   }
 
@@ -37,7 +37,9 @@ public final class LostErasures {
   public static RuleRecord rulesToRestore(
       CatalogRequest.BeginRestore word, RuleRecord rules, long newest) {
     if (newest > Math.max(rules.erasedMillis(), word.erasures()) && !word.eraseAgain()) {
-      throw refusal("The backup", " Restore a later one, if there is one.");
+      throw rules.erasedMillis() == 0 && word.erasures() > 0
+          ? refusal("The backup is of format 4, which doesn't date its erasures. It may lack", "")
+          : refusal("The backup lacks", " Restore a later one, if there is one.");
     }
     return rules.withErasedMillis(
         Math.max(newest, Math.max(rules.erasedMillis(), word.erasures())));
@@ -45,7 +47,7 @@ public final class LostErasures {
 
   private static PermacodeException refusal(String lacking, String advice) {
     return PermacodeException.invalid(
-        "%s lacks one or more later erasures, so their values would be back.%s To go on, add --erase-again, and then repeat those erasures."
+        "%s one or more later erasures, so their values would be back.%s To go on, add --erase-again, and then repeat those erasures."
             .formatted(lacking, advice));
   }
 }

@@ -379,6 +379,13 @@ final class WitnessKeeper {
     return LostErasures.newest(spec, witnessed, catalog.topology().dropped());
   }
 
+  /** Whether it is stopped without one that the witness knows of. Reads go on if that is down. */
+  boolean lacksAnErasure(DictionarySpec spec) {
+    long id = spec.id();
+    await(() -> has(id, 0) || (isStopped(id) && hasVouched()));
+    return isStopped(id) && newestErasure(spec, false) > catalog.alteredRule(id).erasedMillis();
+  }
+
   /** By the last check. */
   boolean hasLostEveryDictionaryBesides(long origin) {
     return round.lossOfEveryDictionary().anyMatch(it -> it.origin() != origin);

@@ -62,6 +62,15 @@ final class History {
     return lineage.contains(version);
   }
 
+  /** Having come as far as a reader's erasure says nothing if that was in another history. */
+  void requireSameErasure(long version, long era) {
+    Lineage own = lineage;
+    if (era != 0 && version <= own.head().version() && own.eraOf(version) != era) {
+      throw PermacodeException.unavailable(
+          "The erasure of version " + version + " is of another history than this node's.");
+    }
+  }
+
   /** How many the newest version that this node has read has, without the retired codes. */
   long strings(DictionarySpec spec) {
     return lineage.count(spec);

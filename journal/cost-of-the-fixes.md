@@ -93,3 +93,8 @@ Alone, the median p50 is 38.1 ms before and 38.7 after, and the p99 74.2 and 72.
 The nodes shared one machine, so the extra entry crossed no network.
 
 Rebuilds, drains, merges, backups and restores now read their copies back. They were not timed.
+
+## At 40c2edec
+
+`bin/bench hourly --dictionary 100000000 --hours 5` ran alternately with 78d2137f, three times each. The runs' median hours took 1.62, 1.29 and 1.42 s before (42.5, 31.2 and 34.3 core-seconds),
+and 1.29, 1.36 and 1.61 s after (31.7, 33.7 and 36.3). No hour took over 2.1 s.

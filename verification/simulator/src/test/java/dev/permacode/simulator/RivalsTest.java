@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,5 +187,50 @@ class RivalsTest extends OperatedCluster {
     assertThat(loadIntoTheRestore("date")).isEqualTo(4);
     assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("Another cluster"));
     assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
+  }
+
+  private void addUnreadableEntryOf(String owner) {
+    String name = "%s-%016x-%016x.entry".formatted(owner, 1, 1);
+    cluster.witness.files().put(name, cluster.witness.files().get(entries().getFirst()));
+    cluster.witness.makeUnreadable(name);
+  }
+
+  @Test
+  void aNeighboursUnreadableEntryHoldsNothingUp() {
+    addUnreadableEntryOf("0123456789abcdef");
+
+    assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry"))))
+        .isCompletedWithValue(3L);
+  }
+
+  private String flag() {
+    return cluster.witness.files().keySet().stream()
+        .filter(it -> it.endsWith(".contested"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  @Test
+  void aRivalsUnreadableEntryIsNotPassedOver() {
+    standby.call(it -> it.resume(IDS, 2));
+    String rival = flag().substring(0, 16);
+    entries().stream().filter(it -> it.startsWith(rival)).forEach(cluster.witness::makeUnreadable);
+
+    assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry"))))
+        .isCompletedExceptionally();
+  }
+
+  @Test
+  void ofTwoThatWereResumedAfterOneCodeAtMostOneGivesTheNext() {
+    standby.call(it -> it.resume(IDS, 5));
+    call(it -> it.resume(IDS, 5));
+
+    List<CompletableFuture<Long>> loads =
+        List.of(
+            standby.start(it -> load(it, IDS, "cherry")),
+            scene.new Client().start(it -> load(it, IDS, "date")));
+
+    assertThat(loads.stream().map(scene::finish).toList())
+        .anyMatch(CompletableFuture::isCompletedExceptionally);
   }
 }

@@ -16,7 +16,6 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -423,24 +422,44 @@ class WitnessMemoryTest extends OperatedCluster {
   }
 
   @Test
-  void theRestoreOfALostDictionaryKeepsItsImportsHold() throws Exception {
+  void theRestoreOfALostDictionaryKeepsItsImportsHold() {
     List<Drive.Image> old = scene.copyDisks();
     create("lost");
-    call(it -> importPair(it, "lost", "apple", 1));
+    load("lost", "apple");
     backUp("lost");
+    call(it -> importPair(it, "lost", "banana", 2));
     restore(old);
     call(it -> it.resume(IDS, 1));
     restoreBackupAs("lost");
 
-    call(it -> it.resume("lost", 2));
-    State state = stateOf("lost");
-
-    KnownIssue.expectFailure(
-        "restore-ends-a-move-ins-hold", () -> assertThat(state).isEqualTo(State.HELD));
+    assertThat(failure(Kind.INVALID, it -> it.resume("lost", 1))).contains("up to 2");
+    finishMovingInAfterCode2(this, "lost");
   }
 
   @Test
-  void aHistoryThatWasResumedAtOtherAddressesKeepsItsNameToo() throws Exception {
+  void soDoesThatOfABackupFromTheMoveWithNoWitness() {
+    OperatedCluster bare = new OperatedCluster(new Scene(1, 3, 1, 1, 1 << 30, false)) {};
+    bare.backup = backup;
+    bare.call(it -> importPair(it, IDS, "apple", 1));
+    bare.backUp(IDS);
+    bare.call(it -> it.drop(IDS));
+    bare.restoreBackupAs(IDS);
+
+    finishMovingInAfterCode2(bare, IDS);
+  }
+
+  private static void finishMovingInAfterCode2(OperatedCluster in, String name) {
+    for (int time = 0; time < 2; time++) {
+      in.call(it -> it.resume(name, 2));
+      assertThat(in.stateOf(name)).isEqualTo(State.HELD);
+    }
+    in.call(it -> importPair(it, name, "cherry", 3));
+    in.call(it -> it.resume(name));
+    assertThat(in.load(name, "date")).isEqualTo(4);
+  }
+
+  @Test
+  void aHistoryThatWasResumedAtOtherAddressesKeepsItsNameToo() {
     List<Drive.Image> old = scene.copyDisks();
     run(it -> it.rename(IDS, "users"));
     List<Drive.Image> renamed = scene.copyDisks();
@@ -452,9 +471,27 @@ class WitnessMemoryTest extends OperatedCluster {
 
     startAt("n", renamed).call(it -> it.resume("users", 2));
     create(IDS);
-    State state = stateOf(IDS);
 
-    KnownIssue.expectFailure(
-        "resumed-history-loses-its-name", () -> assertThat(state).isEqualTo(State.STOPPED));
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "banana")).isEqualTo(3);
+    assertThat(load("users", "banana")).isEqualTo(3);
+  }
+
+  @Test
+  void aRenameAfterThatHistoryWasGivenUpFreesTheName() {
+    List<Drive.Image> old = scene.copyDisks();
+    cluster.hosts().forEach(Host::retire);
+    Scene.Client elsewhere = startAt("m", old);
+    elsewhere.call(it -> it.resume(IDS, 1));
+    elsewhere.call(it -> load(it, IDS, "apple"));
+    cluster.hosts().forEach(Host::retire);
+    startAt("n", old).call(it -> it.resume(IDS, 2));
+
+    create("next");
+    replaceWith("next");
+
+    assertThat(load(IDS, "banana")).isEqualTo(1);
   }
 }

@@ -38,6 +38,22 @@ final class Holds {
     }
   }
 
+  /** A backup whose last import no resume follows was taken while its dictionary moved in. */
+  static void takeOverFromBackup(Office office, long dictionary) {
+    Lineage history = office.catalog.lineage(dictionary);
+    long resumed = history.resumptions().isEmpty() ? 0 : history.resumptions().getLast().version();
+    if (history.imports().stream().anyMatch(it -> it.version() > resumed)) {
+      office.propose(new Command.HoldLoads(new Hold(dictionary, IMPORTED)));
+    }
+  }
+
+  /** Whether a restore has its original's hold besides its own. */
+  static boolean isInherited(Catalog catalog, long dictionary, Incarnations elsewhere) {
+    return catalog.restoredRule(dictionary).isPresent()
+        && (elsewhere.isMovingIn()
+            || catalog.hold(dictionary).filter(it -> it.reason().equals(IMPORTED)).isPresent());
+  }
+
   /** A refusal is final, so it must not come from a leader that has been replaced. */
   static void refuseIfHeld(Office office, long dictionary, String loadId) {
     Catalog catalog = office.catalog;

@@ -12,9 +12,10 @@ import java.util.stream.Stream;
  * Their codes and rules are in use, so a resume answers for them as for lost history.
  *
  * @param rules all that no alter has replaced, and no resume has answered for
+ * @param isMovingIn whether one was held for an import, and none has taken loads beyond that
  */
-record Incarnations(long highestCode, List<AlteredRule> rules) {
-  static final Incarnations NONE = new Incarnations(0, List.of());
+record Incarnations(long highestCode, List<AlteredRule> rules, boolean isMovingIn) {
+  static final Incarnations NONE = new Incarnations(0, List.of(), false);
 
   private record One(long highestCode, AlteredRule rule, boolean isFreshRestore) {
     /** A restore counts alters on from its backup's. Only its resume passes the others' numbers. */
@@ -26,10 +27,13 @@ record Incarnations(long highestCode, List<AlteredRule> rules) {
 
   /** Of one cluster. Two clusters count their alters apart. */
   static Incarnations besides(DictionarySpec spec, List<Reached> witnessed, List<Dropped> dropped) {
+    List<Reached> others =
+        witnessed.stream()
+            .filter(it -> it.origin() == spec.origin() && it.dictionary() != spec.id())
+            .toList();
     List<One> all =
         Stream.concat(
-                witnessed.stream()
-                    .filter(it -> it.origin() == spec.origin() && it.dictionary() != spec.id())
+                others.stream()
                     .map(
                         it ->
                             new One(
@@ -43,13 +47,19 @@ record Incarnations(long highestCode, List<AlteredRule> rules) {
         all.stream()
             .filter(it -> all.stream().noneMatch(other -> other.replaces(it)))
             .map(One::rule)
-            .toList());
+            .toList(),
+        others.stream().anyMatch(it -> it.isMovingIn() && !isOpenBeyond(it, others)));
+  }
+
+  private static boolean isOpenBeyond(Reached held, List<Reached> all) {
+    return all.stream().anyMatch(it -> !it.isHeld() && it.head().size() > held.head().size());
   }
 
   Incarnations and(Incarnations other) {
     return new Incarnations(
         Math.max(highestCode, other.highestCode),
-        Stream.concat(rules.stream(), other.rules.stream()).toList());
+        Stream.concat(rules.stream(), other.rules.stream()).toList(),
+        isMovingIn || other.isMovingIn);
   }
 
   long ruleNumber() {

@@ -97,6 +97,7 @@ final class Restores {
       // Even if an earlier try has finished, since its strings may have been lost.
       List<String> behind = nodesBehind(layout, catalog.head(id));
       if (behind.isEmpty() && catalog.isRestoring(id)) {
+        Holds.takeOverFromBackup(office, id);
         office.propose(new Command.FinishRestore(id, layout.epoch()));
         pulses.hurry();
       }

@@ -76,12 +76,18 @@ final class Resumptions {
     List<AlteredRule> lostRules = lostRules(dictionary, elsewhere, witnessed);
     // The repeat of a word that has lifted a stop finds none.
     boolean isNewWord = request.onlyHeld() || !before.isResumedAfter(after) || !lostRules.isEmpty();
-    boolean endsHold =
+    boolean isWordOnHold =
         catalog.hold(dictionary).isPresent()
             && closure.isEmpty()
             && !witnessIsMissing
             && !request.nothingLost()
             && isNewWord;
+    // Retiring the codes that a backup lacks doesn't say that the old system has stopped.
+    boolean onlyRetires =
+        !request.onlyHeld()
+            && !before.isResumedAfter(after)
+            && Holds.isInherited(catalog, dictionary, elsewhere);
+    boolean endsHold = isWordOnHold && !onlyRetires;
     if (request.onlyHeld() && (closure.isPresent() || !endsHold)) {
       catalog.refuseIfClosed(dictionary);
       return Reply.Resumed.as(newest(layout.spec(), before.head()));
@@ -92,7 +98,7 @@ final class Resumptions {
               closure.map(Closure::highestCode).orElse(0L),
               pulses.sightings.highestLostCode(dictionary));
       // A restore that stays held may yet import their codes. The end of its hold answers for them.
-      boolean staysAFreshRestore = !endsHold && catalog.restoredRule(dictionary).isPresent();
+      boolean staysAFreshRestore = !isWordOnHold && catalog.restoredRule(dictionary).isPresent();
       LostHistory.requireAbove(
           Math.max(highest, staysAFreshRestore ? 0 : elsewhere.highestCode()),
           request.name(),

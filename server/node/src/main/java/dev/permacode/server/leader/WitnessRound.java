@@ -149,10 +149,16 @@ final class WitnessRound {
             .toList());
   }
 
-  /** Not a relative's: its entry stays for good, and would claim the name at any later rename. */
+  /** A relative's entry stays for good, so it claims only until an entry has taken that over. */
   private List<Reached> withClaims(List<Reached> records, Contents contents) {
     Set<Reached> own = new HashSet<>(contents.reached());
-    return records.stream().map(it -> own.contains(it) ? standing.withItsClaim(it) : it).toList();
+    return records.stream()
+        .map(
+            it ->
+                own.contains(it) || !standing.isAnsweredIn(records, it)
+                    ? standing.withItsClaim(it)
+                    : it)
+        .toList();
   }
 
   private boolean isNews(Rivals rivals) {
@@ -290,7 +296,11 @@ final class WitnessRound {
   private static List<Reached> lastOfEach(Stream<Reached> records) {
     Map<List<Object>, Reached> last = new LinkedHashMap<>();
     records.forEach(
-        it -> last.put(List.of(it.dictionary(), it.head(), it.rule(), it.name(), it.isHeld()), it));
+        it ->
+            last.put(
+                List.of(
+                    it.dictionary(), it.head(), it.rule(), it.name(), it.renames(), it.isHeld()),
+                it));
     return List.copyOf(last.values());
   }
 

@@ -90,9 +90,11 @@ public final class Standing {
   }
 
   private static long[] resumptionsOf(Lineage lineage) {
-    return lineage.resumptions().stream()
-        .mapToLong(each -> Digests.fold(each.version(), lineage.eraOf(each.version())))
-        .toArray();
+    return lineage.resumptions().stream().mapToLong(each -> idOf(each, lineage)).toArray();
+  }
+
+  private static long idOf(Lineage.Resumption resumption, Lineage lineage) {
+    return Digests.fold(resumption.version(), lineage.eraOf(resumption.version()));
   }
 
   /**
@@ -269,6 +271,28 @@ public final class Standing {
       List<String> former = catalog.topology().layout(seen.dictionary()).spec().formerNames();
       return seen.withRenames(Math.max(seen.renames(), former.lastIndexOf(seen.name()) + 1));
     }
+  }
+
+  /** Whether these records have a resume by which the catalog gave that history up. */
+  public boolean isAnsweredIn(List<Reached> records, Reached seen) {
+    long id = seen.dictionary();
+    synchronized (catalog) {
+      if (!catalog.has(id)) {
+        return false;
+      }
+      Lineage own = catalog.lineage(id);
+      return own.resumptions().stream()
+          .filter(it -> it.size() >= seen.head().size())
+          .mapToLong(it -> idOf(it, own))
+          .filter(resume -> !hasResume(seen, resume))
+          .anyMatch(
+              resume ->
+                  records.stream().anyMatch(it -> it.dictionary() == id && hasResume(it, resume)));
+    }
+  }
+
+  private static boolean hasResume(Reached seen, long id) {
+    return Arrays.stream(seen.resumptions()).anyMatch(it -> it == id);
   }
 
   /** Whether its name is lost, and no dictionary of that name has gone on above its codes. */

@@ -40,6 +40,9 @@ public final class WitnessFiles {
   private final Set<Long> lookedFor = new TreeSet<>();
   private final Map<String, WitnessEntry> known = new HashMap<>();
 
+  /** The strangers whose last entry that was read had a dictionary of an origin that mattered. */
+  private final Set<Long> sharers = new TreeSet<>();
+
   /**
    * What the witness had of one cluster.
    *
@@ -216,14 +219,16 @@ public final class WitnessFiles {
   /**
    * The strangers' entries that were listed. One that has been replaced is pursued only for a
    * contestant, since a busy cluster can outrun every read. Any that makes no sense is left out
-   * too, so that one cluster can't stop all that share the store.
+   * too, as is an unreadable one of a cluster that shares no dictionary as far as is known, so that
+   * one cluster can't stop all that share the store.
    */
   public SortedMap<String, WitnessEntry> readStrangers(Contents listed, Set<Long> origins) {
     NavigableSet<Long> unread = new TreeSet<>(listed.contestants(origins));
     SortedMap<String, WitnessEntry> entries = new TreeMap<>();
     List<String> wanted = listed.strangers();
     for (int tries = 1; ; tries++) {
-      List<String> gone = wanted.stream().filter(it -> !fetchIfKnownFormat(it, entries)).toList();
+      List<String> gone =
+          wanted.stream().filter(it -> !fetchStrangers(it, origins, entries)).toList();
       // A listing may show neither an entry that is replaced meanwhile, nor the new one.
       wanted.stream()
           .map(WitnessFiles::clusterOf)
@@ -233,7 +238,7 @@ public final class WitnessFiles {
         return entries;
       } else if (tries == MOST_TRIES) {
         throw PermacodeException.unavailable(
-            "Another cluster has one of this one's dictionaries too, and its entry in the witness %s is gone or changes too fast to be read. Drop one of the two. If that cluster is gone, move its files %016x-* out of the witness."
+            "Another cluster has one of this one's dictionaries too, and its entry in the witness %s is gone, unreadable or changes too fast. Drop one of the two. If that cluster is gone, move its files %016x-* out of the witness."
                 .formatted(store, unread.first()));
       }
       wanted =
@@ -243,10 +248,21 @@ public final class WitnessFiles {
     }
   }
 
-  private boolean fetchIfKnownFormat(String name, Map<String, WitnessEntry> into) {
+  private boolean fetchStrangers(String name, Set<Long> origins, Map<String, WitnessEntry> into) {
     try {
-      return fetch(name, into, new TreeSet<>());
+      boolean isThere = fetch(name, into, new TreeSet<>());
+      WitnessEntry entry = into.get(name);
+      if (entry != null
+          && entry.dictionaries().stream().anyMatch(it -> origins.contains(it.origin()))) {
+        sharers.add(clusterOf(name));
+      } else if (entry != null) {
+        sharers.remove(clusterOf(name));
+      }
+      return isThere;
     } catch (PermacodeException e) {
+      if (e.kind() == PermacodeException.Kind.UNAVAILABLE && !sharers.contains(clusterOf(name))) {
+        return false;
+      }
       e.rethrowUnless(PermacodeException.Kind.TOO_NEW);
       return true;
     }

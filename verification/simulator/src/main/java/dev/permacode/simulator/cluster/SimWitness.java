@@ -37,6 +37,7 @@ public final class SimWitness {
   private final Set<String> cutOff = new TreeSet<>();
   private final Set<String> readOnlyOn = new TreeSet<>();
   private final SortedMap<String, Duration> distances = new TreeMap<>();
+  private final Set<String> unreadable = new TreeSet<>();
   private boolean cutsOffWriters;
   private int writes;
   private Duration delay = Duration.ZERO;
@@ -79,6 +80,10 @@ public final class SimWitness {
 
   public void makeReadOnlyOn(Host host) {
     readOnlyOn.add(host.name());
+  }
+
+  public void makeUnreadable(String name) {
+    unreadable.add(name);
   }
 
   public SortedMap<String, byte[]> files() {
@@ -133,6 +138,9 @@ public final class SimWitness {
       @Override
       public Optional<byte[]> read(String name) {
         travel();
+        if (unreadable.contains(name)) {
+          throw PermacodeException.unavailable("Can't read " + name);
+        }
         return Optional.ofNullable(inSight().get(name));
       }
 

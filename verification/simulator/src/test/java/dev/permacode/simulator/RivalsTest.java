@@ -10,6 +10,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -203,18 +204,11 @@ class RivalsTest extends OperatedCluster {
         .isCompletedWithValue(3L);
   }
 
-  private String flag() {
-    return cluster.witness.files().keySet().stream()
-        .filter(it -> it.endsWith(".contested"))
-        .findAny()
-        .orElseThrow();
-  }
-
   @Test
   void aRivalsUnreadableEntryIsNotPassedOver() {
+    List<String> before = entries();
     standby.call(it -> it.resume(IDS, 2));
-    String rival = flag().substring(0, 16);
-    entries().stream().filter(it -> it.startsWith(rival)).forEach(cluster.witness::makeUnreadable);
+    entries().stream().filter(it -> !before.contains(it)).forEach(cluster.witness::makeUnreadable);
 
     assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry"))))
         .isCompletedExceptionally();
@@ -232,5 +226,60 @@ class RivalsTest extends OperatedCluster {
 
     assertThat(loads.stream().map(scene::finish).toList())
         .anyMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void aBusyClustersDroppedRestoreIsNotMissed() {
+    originals.forEach(Host::losePower);
+    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
+    standby.call(it -> it.resume(IDS, 2));
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+    standby.call(it -> it.drop(IDS));
+    outrunTheOriginalsReadsWithLoadsInto("unrelated");
+    originals.forEach(Host::startIfDown);
+
+    assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "date"))))
+        .isCompletedExceptionally();
+  }
+
+  @Test
+  void anOriginalFlagsItselfBeforeItsRestoreIsResumed() {
+    assertThat(cluster.witness.files().keySet()).anyMatch(it -> it.endsWith(".contested"));
+  }
+
+  @Test
+  void aFailbackAtTheSameCodeStopsTheRestore() throws Exception {
+    standby.call(it -> it.resume(IDS, 2));
+    call(it -> it.resume(IDS, 2));
+    CompletableFuture<Long> stray = scene.finish(standby.start(it -> load(it, IDS, "cherry")));
+
+    KnownIssue.expectFailure(
+        "failback-leaves-the-restore-open", () -> assertThat(stray).isCompletedExceptionally());
+  }
+
+  @Test
+  void aBusyNeighbourHoldsUpNoRestore() throws Exception {
+    call(it -> it.drop(IDS));
+    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
+    outrunTheOriginalsReadsWithLoadsInto("unrelated");
+    CompletableFuture<?> restore = scene.new Client().start(it -> restoreBackup(it, IDS));
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+
+    KnownIssue.expectFailure(
+        "busy-neighbour-blocks-restore", () -> assertThat(restore).isCompleted());
+  }
+
+  @Test
+  void aRivalWhoseEntryIsGoneHoldsUpNoOtherDictionary() throws Exception {
+    List<String> before = entries();
+    standby.call(it -> it.resume(IDS, 2));
+    scene.world.runFor(Duration.ofSeconds(1));
+    cluster.hosts().stream().filter(it -> !originals.contains(it)).forEach(Host::losePower);
+    entries().stream().filter(it -> !before.contains(it)).forEach(cluster.witness.files()::remove);
+    CompletableFuture<Long> other =
+        scene.finish(scene.new Client().start(it -> load(it, "other", "x")));
+
+    KnownIssue.expectFailure(
+        "unread-rival-holds-up-all-loads", () -> assertThat(other).isCompleted());
   }
 }

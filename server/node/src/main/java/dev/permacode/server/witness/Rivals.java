@@ -85,14 +85,20 @@ public final class Rivals {
 
   /** Tells the others whose entries they must not miss. */
   public void flagIn(WitnessFiles files) {
-    Map<Long, DictionarySpec> all = byOrigin(catalog);
-    Stream<Long> restored =
-        all.values().stream().filter(DictionarySpec::isRestored).map(DictionarySpec::origin);
     files.flag(
         own,
-        Stream.concat(restored, successors().stream().map(Reached::origin))
-            .collect(Collectors.toSet()),
-        all.keySet());
+        byOrigin(catalog).values().stream()
+            .filter(this::isContested)
+            .map(DictionarySpec::origin)
+            .collect(Collectors.toSet()));
+  }
+
+  /** An original that is ahead counts too, since its restore must read that to stop itself. */
+  private boolean isContested(DictionarySpec spec) {
+    return spec.isRestored()
+        || !own.contestants(Set.of(spec.origin())).isEmpty()
+        || WitnessFiles.reachedIn(strangers.values()).stream()
+            .anyMatch(it -> it.origin() == spec.origin() && it.dictionary() != spec.id());
   }
 
   /** For each dictionary that has to give way, unless it has stopped for those codes already. */

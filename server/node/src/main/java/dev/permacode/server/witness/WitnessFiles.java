@@ -238,7 +238,7 @@ public final class WitnessFiles {
         return entries;
       } else if (tries == MOST_TRIES) {
         throw PermacodeException.unavailable(
-            "Another cluster has one of this one's dictionaries too, and its entry in the witness %s is gone, unreadable or changes too fast. Drop one of the two. If that cluster is gone, move its files %016x-* out of the witness."
+            "Another cluster has had one of this one's dictionaries too, and its entry in the witness %s is gone, unreadable or changes too fast. Pause its loads, or drop the dictionary here. If that cluster or its dictionary is gone, and none of its codes can be given again here, move %016x-*.contested out of the witness."
                 .formatted(store, unread.first()));
       }
       wanted =
@@ -316,16 +316,13 @@ public final class WitnessFiles {
     store.delete(name);
   }
 
-  /** A flag stays for as long as the cluster has a dictionary of that origin. */
-  void flag(Contents listed, Set<Long> contested, Set<Long> origins) {
+  /** A flag outlasts its dictionary, as the codes do. */
+  void flag(Contents listed, Set<Long> contested) {
     contested.stream()
         .sorted()
         .map(origin -> name(listed.cluster(), origin, CONTESTED))
         .filter(name -> !listed.entries().isEmpty() && !listed.flags().contains(name))
         .forEach(name -> store.create(name, new byte[0]));
-    listed.flags().stream()
-        .filter(name -> clusterOf(name) == listed.cluster() && !origins.contains(idOf(name)))
-        .forEach(store::delete);
   }
 
   public void label(long cluster, long identity) {

@@ -6,6 +6,8 @@
 
 **Cause.** A restore has one hold, and `resume --after` is a documented way to end it. Nothing passes on its original's.
 
-**Fix.** None has been tried. [The manual](../../docs/backups.md#restoring) says to finish moving in first.
+**Fix.** `resume --after` only retires codes if the witness shows that the original was moving in, or if no resume follows the backup's last import. A move that began after the backup is known only to the witness.
 
-**Test.** `WitnessMemoryTest.theRestoreOfALostDictionaryKeepsItsImportsHold` expects the fault.
+**Test.** `WitnessMemoryTest`: `theRestoreOfALostDictionaryKeepsItsImportsHold` and `soDoesThatOfABackupFromTheMoveWithNoWitness`.
+
+**Cost.** One more command for such a restore, even if the move was finished after the backup.

@@ -6,6 +6,6 @@
 
 **Cause.** The catalog had the rename, so it took the name for freed.
 
-**Fix.** A record with a resume that the catalog lacks keeps its claim. That of a cluster at other addresses doesn't: its entry stays for good, and would claim the name at any later rename. Marks tell the two dictionaries apart either way.
+**Fix.** A record with a resume that the catalog lacks keeps its claim. The entry of a cluster at other addresses stays for good, and would claim the name at any later rename. So it claims only until some entry has the resume that gave it up. That entry carries the claim on.
 
-**Test.** `WitnessMemoryTest.andOneUnderANameThatAResumedHistoryWentOnUsing`.
+**Test.** `WitnessMemoryTest`: `andOneUnderANameThatAResumedHistoryWentOnUsing`, `aHistoryThatWasResumedAtOtherAddressesKeepsItsNameToo` and `aRenameAfterThatHistoryWasGivenUpFreesTheName`.

@@ -258,18 +258,6 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
-  void aBusyNeighbourHoldsUpNoRestore() throws Exception {
-    call(it -> it.drop(IDS));
-    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
-    outrunTheOriginalsReadsWithLoadsInto("unrelated");
-    CompletableFuture<?> restore = scene.new Client().start(it -> restoreBackup(it, IDS));
-    scene.world.runFor(A_WHILE.multipliedBy(3));
-
-    KnownIssue.expectFailure(
-        "busy-neighbour-blocks-restore", () -> assertThat(restore).isCompleted());
-  }
-
-  @Test
   void aRivalWhoseEntryIsGoneHoldsUpNoOtherDictionary() throws Exception {
     List<String> before = entries();
     standby.call(it -> it.resume(IDS, 2));

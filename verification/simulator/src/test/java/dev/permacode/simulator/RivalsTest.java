@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -212,6 +213,79 @@ class RivalsTest extends OperatedCluster {
 
     assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry"))))
         .isCompletedExceptionally();
+  }
+
+  @Test
+  void norIsADamagedOneEvenByALeaderThatNeverReadIt() {
+    originals.forEach(Host::losePower);
+    Map<String, byte[]> before = new TreeMap<>(cluster.witness.files());
+    standby.call(it -> it.resume(IDS, 2));
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+    scene.world.runFor(A_WHILE);
+    cluster.hosts().forEach(Host::losePower);
+    cluster
+        .witness
+        .files()
+        .replaceAll((name, bytes) -> before.containsKey(name) ? bytes : new byte[bytes.length]);
+    originals.forEach(Host::startIfDown);
+
+    assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "date"))).contains("damaged");
+  }
+
+  /** Takes the files away whose names pass, as a listing does with those that come or go. */
+  private Map<String, byte[]> hide(Predicate<String> names) {
+    Map<String, byte[]> hidden = new TreeMap<>(cluster.witness.files());
+    hidden.keySet().removeIf(names.negate());
+    cluster.witness.files().keySet().removeAll(hidden.keySet());
+    return hidden;
+  }
+
+  private List<String> flags() {
+    return cluster.witness.files().keySet().stream()
+        .filter(it -> it.endsWith(".contested"))
+        .toList();
+  }
+
+  private Predicate<String> ofTheOriginal() {
+    String prefix = flags().getFirst().substring(0, 16);
+    return name -> name.startsWith(prefix);
+  }
+
+  private boolean runUntilAnEntryIsWritten() {
+    List<String> before = entries();
+    return scene.world.runUntil(() -> !before.containsAll(entries()), A_WHILE);
+  }
+
+  @Test
+  void aRestoreLooksForItsOriginalAgainOnceItHasFlaggedItself() {
+    Predicate<String> theirs = ofTheOriginal();
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+    scene.world.runFor(A_WHILE);
+    originals.forEach(Host::losePower);
+    Map<String, byte[]> hidden = hide(theirs);
+    assertThat(standby.start(it -> it.resume(IDS, 2))).isNotDone();
+
+    assertThat(scene.world.runUntil(() -> !flags().isEmpty(), Scene.LIMIT)).isTrue();
+    cluster.witness.files().putAll(hidden);
+    runUntilAnEntryIsWritten();
+    assertThat(hide(theirs)).isNotEmpty();
+
+    assertThat(scene.finish(standby.start(it -> load(it, IDS, "date")))).isCompletedExceptionally();
+  }
+
+  @Test
+  void anOriginalThatMeetsItsRestoreInMidRoundFlagsItselfBeforeItConfirms() {
+    Map<String, byte[]> hidden = hide(ofTheOriginal().negate());
+    cluster.hosts().stream().filter(it -> !originals.contains(it)).forEach(Host::losePower);
+    scene.world.runFor(A_WHILE);
+    cluster.witness.files().remove(flags().getFirst());
+    CompletableFuture<Long> code = scene.new Client().start(it -> load(it, IDS, "cherry"));
+
+    assertThat(runUntilAnEntryIsWritten()).isTrue();
+    cluster.witness.files().putAll(hidden);
+
+    assertThat(scene.finish(code)).isCompletedWithValue(3L);
+    assertThat(flags()).hasSize(1);
   }
 
   @Test

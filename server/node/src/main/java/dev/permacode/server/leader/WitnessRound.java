@@ -96,7 +96,9 @@ final class WitnessRound {
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return false;
       }
-      rivals.flagIn(files);
+      if (rivals.flagIn(files)) {
+        continue;
+      }
       boolean goesOn =
           catalog.isAnyOpen() || (catalog.topology().layouts().isEmpty() && losses.isEmpty());
       if (!goesOn && before.reached().stream().noneMatch(this::isDroppedSince)) {
@@ -124,7 +126,7 @@ final class WitnessRound {
       expected.add(own);
       Contents after = SetApart.in(files.read(cluster, origin), identity).rest();
       if (after.namesWithKin().equals(expected)
-          && !isNews(new Rivals(catalog, files, before, after))) {
+          && !isNews(new Rivals(catalog, files, before, after), files)) {
         if (identity == 0 && witness.isNamed()) {
           adopt(files, cluster);
         }
@@ -161,8 +163,9 @@ final class WitnessRound {
         .toList();
   }
 
-  private boolean isNews(Rivals rivals) {
-    return !forks.keySet().containsAll(rivals.forks().keySet())
+  private boolean isNews(Rivals rivals, WitnessFiles files) {
+    return rivals.flagIn(files)
+        || !forks.keySet().containsAll(rivals.forks().keySet())
         || rivals.newStops().stream().anyMatch(it -> catalog.closure(it.dictionary()).isEmpty());
   }
 

@@ -63,12 +63,14 @@ public final class Rivals {
 
   private final Catalog catalog;
   private final Contents own;
+  private final Contents listed;
   private final SortedMap<String, WitnessEntry> strangers;
 
   /** {@code own} is what the witness had before this round's write. */
   public Rivals(Catalog catalog, WitnessFiles files, Contents own, Contents listed) {
     this.catalog = catalog;
     this.own = own;
+    this.listed = listed;
     Set<Long> origins = byOrigin(catalog).keySet();
     this.strangers = files.readStrangers(listed, origins);
   }
@@ -83,10 +85,13 @@ public final class Rivals {
     }
   }
 
-  /** Tells the others whose entries they must not miss. */
-  public void flagIn(WitnessFiles files) {
-    files.flag(
-        own,
+  /**
+   * Tells the others whose entries they must not miss. Returns whether a flag is new, and so the
+   * round must begin again: a rival can hide from one more read, but flags itself as it does.
+   */
+  public boolean flagIn(WitnessFiles files) {
+    return files.flag(
+        listed,
         byOrigin(catalog).values().stream()
             .filter(this::isContested)
             .map(DictionarySpec::origin)
@@ -96,7 +101,7 @@ public final class Rivals {
   /** An original that is ahead counts too, since its restore must read that to stop itself. */
   private boolean isContested(DictionarySpec spec) {
     return spec.isRestored()
-        || !own.contestants(Set.of(spec.origin())).isEmpty()
+        || !listed.contestants(Set.of(spec.origin())).isEmpty()
         || WitnessFiles.reachedIn(strangers.values()).stream()
             .anyMatch(it -> it.origin() == spec.origin() && it.dictionary() != spec.id());
   }

@@ -218,9 +218,9 @@ public final class WitnessFiles {
 
   /**
    * The strangers' entries that were listed. One that has been replaced is pursued only for a
-   * contestant, since a busy cluster can outrun every read. Any that makes no sense is left out
-   * too, as is an unreadable one of a cluster that shares no dictionary as far as is known, so that
-   * one cluster can't stop all that share the store.
+   * contestant, since a busy cluster can outrun every read. A damaged or unreadable one is left out
+   * too, unless its cluster is known to share a dictionary, so that one cluster can't stop all that
+   * share the store.
    */
   public SortedMap<String, WitnessEntry> readStrangers(Contents listed, Set<Long> origins) {
     NavigableSet<Long> unread = new TreeSet<>(listed.contestants(origins));
@@ -238,7 +238,7 @@ public final class WitnessFiles {
         return entries;
       } else if (tries == MOST_TRIES) {
         throw PermacodeException.unavailable(
-            "Another cluster has had one of this one's dictionaries too, and its entry in the witness %s is gone, unreadable or changes too fast. Pause its loads, or drop the dictionary here. If that cluster or its dictionary is gone, and none of its codes can be given again here, move %016x-*.contested out of the witness."
+            "Another cluster has had one of this one's dictionaries too, and its entry in the witness %s is gone, damaged, unreadable or changes too fast. Pause its loads, or drop the dictionary here. If that cluster or its dictionary is gone, and none of its codes can be given again here, move %016x-*.contested out of the witness."
                 .formatted(store, unread.first()));
       }
       wanted =
@@ -248,24 +248,32 @@ public final class WitnessFiles {
     }
   }
 
+  /** Returns whether it was read. */
   private boolean fetchStrangers(String name, Set<Long> origins, Map<String, WitnessEntry> into) {
     try {
-      boolean isThere = fetch(name, into, new TreeSet<>());
-      WitnessEntry entry = into.get(name);
-      if (entry != null
-          && entry.dictionaries().stream().anyMatch(it -> origins.contains(it.origin()))) {
-        sharers.add(clusterOf(name));
-      } else if (entry != null) {
-        sharers.remove(clusterOf(name));
+      Set<String> damaged = new TreeSet<>();
+      fetch(name, into, damaged);
+      if (!damaged.isEmpty()) {
+        throw PermacodeException.unavailable(adviceOnDamage(name));
       }
-      return isThere;
     } catch (PermacodeException e) {
-      if (e.kind() == PermacodeException.Kind.UNAVAILABLE && !sharers.contains(clusterOf(name))) {
-        return false;
+      if (e.kind() != PermacodeException.Kind.TOO_NEW) {
+        e.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
       }
-      e.rethrowUnless(PermacodeException.Kind.TOO_NEW);
-      return true;
+      if (sharers.contains(clusterOf(name))) {
+        throw e;
+      }
     }
+    WitnessEntry entry = into.get(name);
+    if (entry == null) {
+      return false;
+    } else if (entry.dictionaries().stream()
+        .anyMatch(it -> origins.contains(it.origin()) && !it.isFreshRestore())) {
+      sharers.add(clusterOf(name));
+    } else {
+      sharers.remove(clusterOf(name));
+    }
+    return true;
   }
 
   /** What to tell people if an entry of any cluster but this one is damaged. */
@@ -273,10 +281,12 @@ public final class WitnessFiles {
     return contents.damaged().stream()
         .filter(name -> clusterOf(name) != cluster)
         .findFirst()
-        .map(
-            name ->
-                "The file %s in the witness %s is damaged, and may tell of codes that another cluster has given. To go on without it, stop all loads, and move it away. Then, unless this cluster has all of those codes, run 'permacode resume DICT --after CODE'."
-                    .formatted(name, store));
+        .map(this::adviceOnDamage);
+  }
+
+  private String adviceOnDamage(String name) {
+    return "The file %s in the witness %s is damaged, and may tell of codes that another cluster has given. To go on without it, stop all loads, and move it away. Then, unless this cluster has all of those codes, run 'permacode resume DICT --after CODE'."
+        .formatted(name, store);
   }
 
   /** Returns false if the file has gone. */
@@ -316,13 +326,16 @@ public final class WitnessFiles {
     store.delete(name);
   }
 
-  /** A flag outlasts its dictionary, as the codes do. */
-  void flag(Contents listed, Set<Long> contested) {
-    contested.stream()
-        .sorted()
-        .map(origin -> name(listed.cluster(), origin, CONTESTED))
-        .filter(name -> !listed.entries().isEmpty() && !listed.flags().contains(name))
-        .forEach(name -> store.create(name, new byte[0]));
+  /** Returns whether any is new. A flag outlasts its dictionary, as the codes do. */
+  boolean flag(Contents listed, Set<Long> contested) {
+    List<String> lacked =
+        contested.stream()
+            .sorted()
+            .map(origin -> name(listed.cluster(), origin, CONTESTED))
+            .filter(name -> !listed.entries().isEmpty() && !listed.flags().contains(name))
+            .toList();
+    lacked.forEach(name -> store.create(name, new byte[0]));
+    return !lacked.isEmpty();
   }
 
   public void label(long cluster, long identity) {

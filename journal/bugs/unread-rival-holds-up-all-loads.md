@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Another cluster has flagged one dictionary, and its entry is gone, unreadable, or replaced too fast. All loads wait, and the message names the way on.
+**How it shows.** Another cluster has flagged one dictionary, and its entry is gone, damaged, unreadable, or replaced too fast. All loads wait, and the message names the way on.
 
 **Cause.** A round of the witness succeeds or fails as a whole.
 

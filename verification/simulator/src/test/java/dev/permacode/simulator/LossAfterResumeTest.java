@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.testkit.KnownIssue;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** With no witness, every voter goes back to just after a resume. */
@@ -14,10 +15,14 @@ class LossAfterResumeTest extends OperatedCluster {
     super(new Scene(1, 3, 3, 1, 1 << 30, false));
   }
 
-  private State stateAfterLosingALoadOf(String value) {
+  @BeforeEach
+  void resume() {
     load(IDS, "apple");
     call(it -> it.resume(IDS, 5));
     scene.world.runFor(A_WHILE);
+  }
+
+  private State stateAfterLosingALoadOf(String value) {
     List<Drive.Image> old = scene.copyDisks();
     long kept = call(it -> it.dictionary(IDS).latest().version());
     load(IDS, value);
@@ -33,7 +38,18 @@ class LossAfterResumeTest extends OperatedCluster {
   }
 
   @Test
-  void soDoesOneThatAddedNothing() throws Exception {
+  void soDoesOneThatAddedNothing() {
+    assertThat(stateAfterLosingALoadOf("apple")).isEqualTo(State.STOPPED);
+
+    call(it -> it.resume(IDS, 5));
+    restore(scene.copyDisks());
+
+    assertThat(load(IDS, "banana")).isEqualTo(6);
+  }
+
+  @Test
+  void andOneThatWasANewLeadersFirst() throws Exception {
+    restore(scene.copyDisks());
     State state = stateAfterLosingALoadOf("apple");
 
     KnownIssue.expectFailure(

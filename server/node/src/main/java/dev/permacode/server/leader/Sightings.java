@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.AlteredRule;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Sighting;
@@ -81,7 +82,7 @@ final class Sightings {
   }
 
   private void record(String who, boolean isOld, List<Sighting> unknown) {
-    if (isOld && catalog.isAnyOpen()) {
+    if ((isOld || unknown.stream().anyMatch(this::followsTheLastResume)) && catalog.isAnyOpen()) {
       String evidence =
           "The catalog has lost committed history: %s has seen a load, an alter, an erasure, an import or a move of replicas that it lacks."
               .formatted(who);
@@ -120,6 +121,23 @@ final class Sightings {
             .closure(version.dictionary())
             .filter(closure -> closure.highestCode() >= version.head().size())
             .isEmpty();
+  }
+
+  /**
+   * Whether an open dictionary has lost it since, so that the resume has not given it up, though it
+   * has no higher code. Only its era can show that. This leader's own has lost nothing.
+   */
+  private boolean followsTheLastResume(Sighting lost) {
+    long id = lost.dictionary();
+    if (!isAbandoned(lost) || catalog.closure(id).isPresent() || lost.head().era() == office.era) {
+      return false;
+    }
+    Lineage own = catalog.lineage(id);
+    long resume = own.resumptions().getLast().version();
+    return lost.head().version() > resume
+        && own.eras().stream()
+            .dropWhile(it -> it.id() != own.eraOf(resume))
+            .anyMatch(it -> it.id() == lost.head().era());
   }
 
   private static Closure closure(String who, Sighting version) {

@@ -337,7 +337,9 @@ class RivalsTest extends OperatedCluster {
     standby.call(it -> it.resume(IDS, 2));
     scene.world.runFor(Duration.ofSeconds(1));
     cluster.hosts().stream().filter(it -> !originals.contains(it)).forEach(Host::losePower);
-    entries().stream().filter(it -> !before.contains(it)).forEach(cluster.witness.files()::remove);
+    entries().stream()
+        .filter(it -> !before.contains(it))
+        .forEach(it -> cluster.witness.files().remove(it));
     CompletableFuture<Long> other =
         scene.finish(scene.new Client().start(it -> load(it, "other", "x")));
 

@@ -115,7 +115,6 @@ A refused run used to take its note back, so that its hour passed for empty. It 
 | A run fails on a half-copied file, and its retry finds that file gone | The user has taken the damaged file out |
 | A run fails before its commit, and its PATHs then have as many files, all of other names | Spark has exported the hour again |
 | A run finds its PATH missing, and a late file from elsewhere is loaded in its place | The PATH was misspelt |
-| Parts with files of their own fail before their commit, and another number of parts follows | The same files were dealt to other machines. This is a twin only on separate disks: in a shared `--out`, readers could compare all parts' names, which has not been tried. |
 | `forget DIR`, after a folder below that was its own `--out` was deleted | That folder never was |
 
 ### Tests

@@ -13,3 +13,16 @@ An hour that is refused for its revision keeps its list too, as a tester (a mode
 **Test.** `NotesTest.itMayLeaveOutOnlyTheInputThatARunFailedOn` and the two beside it, `OwnFilesTest.aRetryMayLeaveOutTheDamagedFileAndNoOther`, and the promise MISSED of `OverlappingRunsTest`.
 
 **Cost.** One more flushed note. Taking out files that no run has blamed needs `forget NOTE`.
+
+## Another number of parts
+
+Four parts that were killed with `a b c d` were made good by two with `a b c`, since no part knew the others' files. So they were by one run of `a b c`: beside the last part's `d` it looked like a new export.
+
+**Fix.** `Listings` compares what all of the retry's parts have listed in the folder with what all failed parts had. Each part lists before it looks, so the last sees all, and refuses before the commit.
+On separate disks a part sees no other, so it looks again after the commit, and refuses if its own folder lacks a file.
+
+**Test.** `NotesTest.aRetryWithAnotherNumberOfPartsNeedsAllTheirFiles` and the two after it. MISSED no longer excuses such a retry. Separate disks have no test.
+
+**Cost.** Moving a failed part's files to another machine's disk needs `forget NOTE`, and that refusal comes after the commit.
+
+A blamed file that has gone, and as many files under new names, still pass, as their good uses leave the same files. `OpenIssuesTest` has both.

@@ -262,6 +262,11 @@ public record LocalFile(Path path, Path spelling) implements Location {
   }
 
   @Override
+  public boolean publishesByRenaming() {
+    return true;
+  }
+
+  @Override
   public void discard() throws IOException {
     delete();
   }

@@ -185,6 +185,14 @@ public interface Location {
   /** Puts the draft in this file's place, and uses it up. It does nothing if the draft has gone. */
   void publish(Location draft) throws IOException;
 
+  /**
+   * Whether {@link #publish} moves any file as it does a draft, and does nothing unless this one's
+   * folder is there.
+   */
+  default boolean publishesByRenaming() {
+    return false;
+  }
+
   /** Removes this draft, if it is there, so that it can't be published. */
   void discard() throws IOException;
 

@@ -34,6 +34,7 @@ public record OutputFolder(Location location) {
   private static final String RETIRED = "gone";
   private static final Pattern ENTRY = Pattern.compile("_[0-9]{1,18}");
   private static final Pattern DRAFT = Pattern.compile("_([0-9a-f]{16})_[0-9]+");
+  private static final Pattern BIN = Pattern.compile("_bin_([0-9]{1,18})_[0-9a-f]{16}");
 
   /** The log's last entry. Its number is 0 if there is none. */
   public record Head(long number, LogEntry entry) {
@@ -268,6 +269,19 @@ public record OutputFolder(Location location) {
 
   public List<String> drafts() throws IOException {
     return area(DRAFTS).names().stream().filter(OutputFolder::isDraft).toList();
+  }
+
+  /** Where a run puts the files that it deletes for that entry. */
+  public Location bin(long entry, String run) {
+    return area(DRAFTS).resolve("_bin_" + entry + "_" + run);
+  }
+
+  public List<Location> binsBefore(long entry) throws IOException {
+    return area(DRAFTS).names().stream()
+        .map(BIN::matcher)
+        .filter(name -> name.matches() && Long.parseLong(name.group(1)) < entry)
+        .map(name -> area(DRAFTS).resolve(name.group()))
+        .toList();
   }
 
   public void retire(String name) throws IOException {

@@ -82,7 +82,7 @@ final class LogWriter {
     SortedMap<String, String> manifests = head.entry().manifests();
     // Publishing uses a draft up, and this one is published last.
     if (!manifests.isEmpty() && folder.draft(manifests.lastEntry().getValue()).status() != null) {
-      carryOut(folder, head.entry());
+      carryOut(folder, head);
     } else if (manifests.isEmpty()) {
       forEach(head.entry().retire(), folder::retire);
     }
@@ -217,11 +217,12 @@ final class LogWriter {
       looseDrafts.addAll(drafts);
       return false;
     }
-    carryOut(folder, entry);
+    carryOut(folder, new OutputFolder.Head(after.number() + 1, entry));
     return true;
   }
 
-  private void carryOut(OutputFolder folder, LogEntry entry) throws IOException {
+  private void carryOut(OutputFolder folder, OutputFolder.Head head) throws IOException {
+    LogEntry entry = head.entry();
     Location location = folder.location();
     if (!mayDeleteData) {
       checkDeletesNoData(folder, entry);
@@ -234,10 +235,13 @@ final class LogWriter {
     // On a disk these take turns at the folder's lock, and spin while they wait.
     int atOnce = location.requestsAtOnce();
     forEach(entry.discard(), atOnce, draft -> folder.draft(draft).discard());
-    forEach(
-        entry.delete().stream().filter(name -> !ManifestName.isEarlier(name)).toList(),
-        atOnce,
-        name -> location.resolve(name).delete());
+    List<String> deleted =
+        entry.delete().stream().filter(name -> !ManifestName.isEarlier(name)).toList();
+    if (Bins.areFor(folder, entry)) {
+      new Bins(folder, head, this).delete(deleted);
+    } else {
+      forEach(deleted, atOnce, name -> location.resolve(name).delete());
+    }
     forEach(
         entry.files().entrySet(),
         atOnce,

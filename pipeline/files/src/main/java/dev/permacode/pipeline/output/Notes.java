@@ -194,11 +194,19 @@ final class Notes {
 
   /** Of as many parts. With another number of them, no part has the work of any one before. */
   private boolean isAnotherPart(List<Note> ofRun) throws IOException {
-    Note note =
-        ofRun.stream().filter(it -> it.serial() == Note.FIRST).findAny().orElse(ofRun.getFirst());
-    return note.part() != first.part()
-        && note.part() < parts
-        && workOf(note).map(work -> work.parts() == parts).orElse(true);
+    int part = ofRun.getFirst().part();
+    if (part == first.part() || part >= parts) {
+      return false;
+    }
+    // The first note of a run that has no parts is empty.
+    for (int serial : List.of(Note.FIRST, Note.LISTED)) {
+      Note note = ofRun.getFirst().at(0, serial);
+      Optional<Note.Work> work = ofRun.contains(note) ? workOf(note) : Optional.empty();
+      if (work.isPresent()) {
+        return work.get().parts() == parts;
+      }
+    }
+    return workOf(ofRun.getFirst()).map(work -> work.parts() == parts).orElse(true);
   }
 
   /** Deletes them, DIR's last. Returns the folders that they were in. */

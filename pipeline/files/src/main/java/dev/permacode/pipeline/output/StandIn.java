@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -11,7 +12,6 @@ import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +33,6 @@ final class StandIn {
   private final boolean sharesOut;
   private final @Nullable Inputs inputs;
 
-  /** The digests of the inputs that any of those runs has failed on. */
-  private final Set<String> atFault = new HashSet<>();
-
   StandIn(FolderOutlet outlet, Plan plan) {
     top = outlet.top;
     request = outlet.request;
@@ -49,25 +46,52 @@ final class StandIn {
 
   /** Refuses a run that would leave some of it undone. The change is DIR's. */
   void check(Change change) throws IOException {
-    for (Note note : change.retriedNotes().filter(it -> it.serial() == Note.FAILED).toList()) {
-      notes.workOf(note).ifPresent(work -> atFault.addAll(work.names()));
-    }
-    for (List<Note> ofRun :
-        change
-            .retriedNotes()
-            .filter(note -> !note.command().equals(Forgetting.COMMAND))
-            .collect(groupingBy(Note::run))
-            .values()) {
-      Optional<String> undone = undoneOf(ofRun);
+    List<Note> listings = new ArrayList<>();
+    for (List<Note> ofRun : runsRetriedBy(change)) {
+      Optional<Note> listing = onlyListingOf(ofRun);
+      listing.ifPresent(listings::add);
+      Optional<String> undone = listing.isPresent() ? Optional.empty() : undoneOf(ofRun);
       if (undone.isPresent()) {
-        Note note = ofRun.getFirst();
-        // The other run's notes keep readers out.
-        throw Refusal.withNoGap(
-            change.advice.following(
-                "%s is kept for %s, which %sdid not finish. Run that again (if it is not wanted any more, run: permacode forget %s)"
-                    .formatted(top, note.describe(), undone.get(), top.fileOf(note))));
+        throw keptFor(change, ofRun.getFirst(), undone.get());
       }
     }
+    new Listings(request, notes, change, sharesOut).check(listings, false);
+  }
+
+  /** No part commits before all have listed their inputs, so none is still to come. */
+  void checkAfterCommit(Change change) throws IOException {
+    if (request.part().count() > 1 && !sharesOut) {
+      new Listings(request, notes, change, false)
+          .check(
+              runsRetriedBy(change).stream().flatMap(run -> onlyListingOf(run).stream()).toList(),
+              true);
+    }
+  }
+
+  private static List<List<Note>> runsRetriedBy(Change change) {
+    return change
+        .retriedNotes()
+        .filter(note -> !note.command().equals(Forgetting.COMMAND))
+        .collect(groupingBy(Note::run))
+        .values()
+        .stream()
+        .filter(ofRun -> ofRun.stream().noneMatch(note -> note.serial() == Note.REPLAY))
+        .toList();
+  }
+
+  /** Of a run that listed its inputs, and never came to commit or publish. */
+  private static Optional<Note> onlyListingOf(List<Note> ofRun) {
+    return ofRun.stream().anyMatch(note -> note.files() > 0)
+        ? Optional.empty()
+        : ofRun.stream().filter(note -> note.serial() == Note.LISTED).findFirst();
+  }
+
+  /** The other run's notes keep readers out. */
+  static PermacodeException keptFor(Change change, Note note, String undone) throws IOException {
+    return Refusal.withNoGap(
+        change.advice.following(
+            "%s is kept for %s, which %sdid not finish. Run that again (if it is not wanted any more, run: permacode forget %s)"
+                .formatted(change.folder, note.describe(), undone, change.folder.fileOf(note))));
   }
 
   /** Once this run has published, a partition's own run may have nothing left to add. */
@@ -108,9 +132,6 @@ final class StandIn {
   }
 
   private Optional<String> undoneOf(List<Note> ofRun) throws IOException {
-    if (ofRun.stream().anyMatch(note -> note.serial() == Note.REPLAY)) {
-      return Optional.empty();
-    }
     boolean isSameCommand = ofRun.getFirst().command().equals(request.command());
     for (Note note : ofRun) {
       if (note.files() > 0) {
@@ -126,10 +147,7 @@ final class StandIn {
         return isSameCommand || work.isPresent() ? Optional.empty() : Optional.of("");
       }
     }
-    Optional<Note.Work> listed = workAmong(ofRun, Note.LISTED);
-    if (listed.isPresent()) {
-      return undoneOf(listed.get(), isSameCommand);
-    } else if (!isSameCommand) {
+    if (!isSameCommand) {
       return Optional.of("");
     }
     Optional<Note.Work> given = workAmong(ofRun, Note.GIVEN);
@@ -145,29 +163,6 @@ final class StandIn {
       }
     }
     return Optional.empty();
-  }
-
-  /** Of a run that never came to commit or publish. */
-  private Optional<String> undoneOf(Note.Work listed, boolean isSameCommand) {
-    Set<String> own = Set.copyOf(notes.listing().map(Note.Work::names).orElse(List.of()));
-    long lacking =
-        listed.names().stream().filter(it -> !own.contains(it) && !atFault.contains(it)).count();
-    boolean hasSamePaths =
-        notes.listing().filter(it -> it.paths().equals(listed.paths())).isPresent();
-    boolean sharesAName = !Collections.disjoint(own, listed.names());
-    // Spark gives all files new names whenever it writes a folder again.
-    boolean isExportedAgain = hasSamePaths && !sharesAName && own.size() >= listed.names().size();
-    // No part knows the files of the others.
-    boolean isDealtAgain =
-        request.part().count() > 1
-            && request.part().count() != listed.parts()
-            && !sharesOut
-            && (hasSamePaths || sharesAName);
-    return lacking == 0 || (isSameCommand && (isExportedAgain || isDealtAgain))
-        ? Optional.empty()
-        : Optional.of(
-            "had other inputs (this lacks %,d of its %,d) and "
-                .formatted(lacking, listed.names().size()));
   }
 
   /** The digests of this run's PATHs, and of all that they lead to. */

@@ -157,6 +157,11 @@ record Guarded(Location inner, Guard guard) implements Location {
   }
 
   @Override
+  public boolean publishesByRenaming() {
+    return inner.publishesByRenaming();
+  }
+
+  @Override
   public void discard() throws IOException {
     guard.toChange(inner).discard();
   }

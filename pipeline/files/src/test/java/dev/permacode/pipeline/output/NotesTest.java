@@ -18,6 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a run that does an unfinished run's work ends its notes, and that run ends them all. */
@@ -150,6 +151,38 @@ final class NotesTest extends OneLake {
     }
     load("a b --id h --parts " + parts);
     assertHolds("a b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "4, 2", "4, 3", "2, 3", "1, 2"})
+  void aRetryWithAnotherNumberOfPartsNeedsAllTheirFiles(int before, int now) throws IOException {
+    killOnceListed("a b c d --id h --parts " + before);
+    assertThat(lake.alone(LoadLine.of("a b c --id h --parts " + now))).contains("other inputs");
+    assertUnreadable("out", "load h");
+    load("a b c d --id h --parts " + now);
+    assertHolds("a b c d");
+  }
+
+  private void killOnceListed(String line) {
+    for (Lake.Run part : lake.start(LoadLine.of(line))) {
+      stallAfter(part.actor, "create .*/open/.*_-2_.*");
+      part.actor.kill();
+    }
+  }
+
+  @Test
+  void inOneFolderThePartsLearnThatBeforeTheyCommit() {
+    killOnceListed("a b c --id h --parts 3");
+    assertThat(lake.alone(LoadLine.of("a b --id h --parts 2"))).contains("other inputs");
+    assertThat(lake.runs).noneMatch(run -> run.hasCommitted);
+  }
+
+  @Test
+  void anHourThatIsExportedAgainMayHaveAnotherNumberOfParts() throws IOException {
+    killOnceListed("a b c --id h --parts 2");
+    assertThat(lake.alone(LoadLine.of("x y --id h"))).contains("other inputs");
+    load("x y z --id h --parts 3");
+    assertHolds("x y z");
   }
 
   @Test

@@ -47,6 +47,13 @@ final class OpenIssuesTest extends OneLake {
   }
 
   @Test
+  void theNextHoursFilesInTheSamePathsAreNoRetry() throws Exception {
+    stallAfter("a b", "names .*/log").actor.kill();
+    String next = lake.alone(LoadLine.of("y z"));
+    expectFailure("retry-passes-with-fewer-files", () -> assertThat(next).isNotEmpty());
+  }
+
+  @Test
   void aGlobWithOneMatchMissesARestatedHourBesideIt() throws Exception {
     load("7-ads --id 7 --append");
     load("8-ads --id 8 --append --revision 2");
@@ -67,7 +74,7 @@ final class OpenIssuesTest extends OneLake {
   }
 
   @Test
-  void aStalledDeletionTakesNoNewerBitmap() throws Exception {
+  void aStalledDeletionInAnObjectStoreTakesNoNewerBitmap() throws Exception {
     String bitmap = " --command bitmap --overwrite";
     load("a b" + bitmap);
     Lake.Run stalled = stallAfter("a" + bitmap, "create .*/log/_2");

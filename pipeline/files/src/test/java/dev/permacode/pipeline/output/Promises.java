@@ -198,12 +198,14 @@ final class Promises {
     return retry.leftAt < failed.committedAt && !isUnder(failed.line.out(), top);
   }
 
-  /** Or as many others in their place. Parts can't tell, if their number has changed. */
+  /** Or as many others in their place. If the number of parts has changed, all count together. */
   private boolean hasAllListed(Run retry, Run failed) {
     List<Row> listed = failed.line.rowsOf(failed.part);
-    List<Row> own = retry.line.rowsOf(retry.part);
+    List<Row> own =
+        retry.line.parts() == failed.line.parts()
+            ? retry.line.rowsOf(retry.part)
+            : List.copyOf(retry.line.rows());
     return hasAllNames(retry, failed)
-        || retry.line.parts() != failed.line.parts()
         || (own.size() >= listed.size()
             && own.stream().noneMatch(row -> listed.stream().anyMatch(row::isAt)));
   }

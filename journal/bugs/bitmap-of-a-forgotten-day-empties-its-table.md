@@ -1,9 +1,13 @@
-# The bitmap of a forgotten day empties its table
+# The bitmap of a forgotten day emptied its table
 
-**Open. Found by** an independent tester (a model), at 40c2edec, in two runs of two.
+**Found by** an independent tester (a model). It was a regression of [the fix for an hour with no files](hour-with-no-files-keeps-its-table.md).
 
-**How it shows.** The coded rows of a day are deleted and forgotten, and its table is kept. A rerun of its `bitmap` replaces the table with an empty one, and exits with 0. 0.5.0 refuses it.
+**How it showed.** A day's coded rows were deleted and forgotten, and its table was kept. A rerun of its `bitmap` replaced the table with an empty one, and exited with 0.
 
-**Cause.** Probably the fix for an hour that is restated to no files: the folder that `forget` makes reads as an empty day.
+**Cause.** Any output with no files passed for a day with no rows. `forget` leaves one in four ways: a closed folder, a raised floor, a manifest that has lost its files, and an id's empty manifest.
 
-**Test.** `verification/known-issues/cases/bitmap-of-a-forgotten-day-empties-its-table.sh` is expected to fail.
+**Fix.** `bitmap` refuses input with no files if any of its folders has had some forgotten since it was last restated. It takes its note back, so the table stays readable. A table that was never made is missed.
+
+**Test.** `ForgottenTablesTest`, and the tester's script.
+
+**Cost.** Such a run reads its input's logs. A day whose hours are all either forgotten or restated to nothing is refused too. One that still has files is summed up from those, as a rolling window needs.

@@ -1,9 +1,14 @@
-# A retried bitmap refills a forgotten table
+# A retried bitmap refilled a forgotten table
 
-**Open. Found by** an independent tester (a model), at 40c2edec, in two runs of two.
+**Found by** an independent tester (a model). 0.5.0 has it too.
 
-**How it shows.** A table is deleted and forgotten. A retry of `bitmap` fills it again, with no `--reopen`. So does 0.5.0.
+**How it showed.** A table was deleted and forgotten. A retry of `bitmap` filled it again, with no `--reopen`.
 
-**Cause.** `Change` does not ask whether the folder is closed for `bitmap` and `export`.
+**Cause.** `Change` did not ask whether the folder was closed for `bitmap` and `export`. Nor does a raised floor stop them, as they take the next revision by themselves.
+And while such a run had a note in a closed day, that passed for a folder of bitmaps, whose floor covers nothing below. So a late hour got in.
 
-**Test.** `verification/known-issues/cases/retried-bitmap-refills-a-forgotten-table.sh` is expected to fail.
+**Fix.** A closed folder takes no run but `forget`. A folder of `bitmap` or `export` is closed once all of its files are forgotten, even if it has kept its log. A note opens nothing.
+
+**Test.** `ForgottenTablesTest`, and the tester's script.
+
+**Cost.** Making such a table again needs `forget --reopen`. One that 0.5.0 wrote is not closed if its manifest was deleted and its log kept, since that log does not name the command.

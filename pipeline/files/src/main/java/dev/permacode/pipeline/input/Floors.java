@@ -57,7 +57,9 @@ public final class Floors {
       return LogEntry.State.NEW;
     }
     LogEntry.State state = folder.head().state();
-    return state.floor() > 1 && isSummedUp(folder) ? LogEntry.State.NEW : state;
+    return (state.floor() > 1 || state.isClosed()) && isSummedUp(folder)
+        ? LogEntry.State.NEW
+        : state;
   }
 
   /** The floors of {@code bitmap} and {@code export} rise at each run, and cover nothing else. */
@@ -71,6 +73,6 @@ public final class Floors {
         // Any other tells the same.
       }
     }
-    return hasNote;
+    return hasNote && !folder.head().state().isClosed();
   }
 }

@@ -4,14 +4,19 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A pattern that the command has expanded itself, so that {@link Globs} has nothing to guess. */
 final class Glob {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+
   private final Location pattern;
   private final Selection selection;
 
@@ -41,6 +46,25 @@ final class Glob {
       }
     }
     return folders;
+  }
+
+  /** Refuses a pattern that finds nothing in a folder for which a job is staging files. */
+  static void checkNoneStaged(Location pattern, List<Location> matches, Staging staging)
+      throws IOException {
+    Set<Location> withMatches = new HashSet<>();
+    for (Location match : matches) {
+      Stream.iterate(match, Objects::nonNull, Location::parent).forEach(withMatches::add);
+    }
+    for (Location each = pattern; WILDCARD.matcher(each.toString()).find(); ) {
+      each = Objects.requireNonNull(each.parent());
+      for (Location folder : foldersOf(each)) {
+        Location sign =
+            withMatches.contains(folder) ? null : staging.signAround(folder.real(), List.of());
+        if (sign != null) {
+          throw Staging.arriving(sign);
+        }
+      }
+    }
   }
 
   Set<Location> matches() {

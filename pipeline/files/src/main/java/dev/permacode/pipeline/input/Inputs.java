@@ -48,11 +48,12 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     Staging staging = new Staging();
     for (Location path : selection.literals()) {
       if (!FileNames.hasKnownEnding(path.name()) && path.mayBeAnEmptyFolder()) {
-        Location sign =
-            selection.allowIncomplete() ? null : staging.signAbove(path.real(), List.of());
-        if (sign != null) {
-          throw Staging.arriving(sign);
-        } else if (!staging.hasSeenAJob() || path.mayBeAnEmptyFolder()) {
+        if (!selection.allowIncomplete()) {
+          checkNoneStaged(path, staging);
+        }
+        // A job may have ended just now.
+        if (!staging.hasSeenAJob()
+            || (path.mayBeAnEmptyFolder() && path.matches().equals(List.of(path)))) {
           empty.add(path);
         }
       }
@@ -61,6 +62,14 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     return rest.paths().isEmpty() && selection.piped() == null
         ? new Inputs(selection, List.of(), Set.of())
         : find(rest, false, reader);
+  }
+
+  private static void checkNoneStaged(Location absent, Staging staging) throws IOException {
+    Location sign = staging.signAbove(absent.real(), List.of());
+    if (sign != null) {
+      throw Staging.arriving(sign);
+    }
+    Glob.checkNoneStaged(absent, List.of(), staging);
   }
 
   /** There may be none, as a finished output may have no files. */

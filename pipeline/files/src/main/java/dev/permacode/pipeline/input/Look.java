@@ -47,6 +47,9 @@ final class Look {
             .toList();
     Tables.refuseIfGlobbed(named.stream().map(Search.Found::location).toList());
     refuseIfGlobbedWhileStaged(named);
+    for (Location pattern : selection.patterns()) {
+      Glob.checkNoneStaged(pattern, selection.paths(), staging);
+    }
   }
 
   private void refuseIfGlobbedWhileStaged(List<Search.Found> named) throws IOException {

@@ -2,7 +2,6 @@ package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Claim;
-import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.Note;
@@ -45,8 +44,7 @@ public record Unfinished(
   /** Whether it can write nothing, as its folder has been forgotten and not reopened. */
   boolean isShutOut() throws IOException {
     LogEntry.State state = folder.head().state();
-    return !Job.sumsUp(command)
-        && (state.isClosed() || folder.manifestFiles().isEmpty())
+    return (state.isClosed() || folder.manifestFiles().isEmpty())
         && new Floors().closing(folder.location(), state).isPresent();
   }
 

@@ -119,6 +119,11 @@ public record LogEntry(
       return new State(floor, owner, marks, excusedParts, lost, Optional.of(is), startedMicros);
     }
 
+    /** Whether its last run was of {@code bitmap} or {@code export}. Those of 0.5.0 don't show. */
+    public boolean isSummedUp() {
+      return startedMicros.orElse(0L) != 0;
+    }
+
     public State startedAt(long micros) {
       return new State(floor, owner, marks, excusedParts, lost, forgotten, Optional.of(micros));
     }

@@ -11,13 +11,14 @@ import java.io.IOException;
 record Advice(Request request, OutputFolder top, OutputFolder folder, OutputFolder.Head head) {
   PermacodeException closed(Floors.Above closed) {
     long next = Math.max(closed.state().floor(), Math.max(head.state().floor(), revision() + 1));
+    String reopen = "permacode forget %s --reopen %d".formatted(closed.folder(), next);
     return refusalOfRevision(
-        "%s was deleted and forgotten, and this may be a retry that would fill it again."
+        "%s was deleted and forgotten, and this may be a retry that would fill it again. "
                 .formatted(closed.folder())
-            + " If these rows belong there, choose a revision above all that it had, such as %d."
-                .formatted(next)
-            + " Run: permacode forget %s --reopen %d (and then give --revision %d)."
-                .formatted(closed.folder(), next, next));
+            + (request.sumsUp()
+                ? "If that is meant, first run: " + reopen
+                : "If these rows belong there, choose a revision above all that it had, such as %d. Run: %s (and then give --revision %d)."
+                    .formatted(next, reopen, next)));
   }
 
   PermacodeException belowFloorOf(Floors.Above above) {

@@ -17,9 +17,8 @@ import java.util.stream.Stream;
 record Bins(OutputFolder folder, OutputFolder.Head head, LogWriter writer) {
   /** No other name is used twice, and an object store has no such move. */
   static boolean areFor(OutputFolder folder, LogEntry entry) {
-    boolean sumsUp = entry.state().startedMicros().orElse(0L) != 0;
     return folder.location().publishesByRenaming()
-        && (sumsUp
+        && (entry.state().isSummedUp()
             || Stream.concat(entry.delete().stream(), entry.files().keySet().stream())
                 .anyMatch(Destinations::keepsName));
   }

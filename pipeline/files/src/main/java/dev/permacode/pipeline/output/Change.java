@@ -104,7 +104,7 @@ final class Change {
         Adoption.checkNoneAbove(folder.location());
       }
     }
-    if (request.addsRows() && (target.below().isEmpty() || !target.files().isEmpty())) {
+    if (!request.forgets() && (target.below().isEmpty() || !target.files().isEmpty())) {
       checkFloors(floors);
     }
     if (revision.number() < state.floor()) {
@@ -181,6 +181,8 @@ final class Change {
     Optional<Floors.Above> closed = floors.closing(folder.location(), head.state());
     if (closed.isPresent()) {
       throw advice.closed(closed.get());
+    } else if (request.sumsUp()) {
+      return;
     }
     for (Floors.Above above : floors.above(folder.location())) {
       if (Math.max(revision.number(), head.state().floor()) < above.state().floor()) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.input.Floors;
 import dev.permacode.pipeline.input.Globs;
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
@@ -268,6 +269,9 @@ final class Deletions {
       }
       state = state.raisedTo(highest + 1, Optional.empty());
     }
+    if (endsASum(gone, state)) {
+      state = state.withClosed(true);
+    }
     return new LogEntry(
         writer.run,
         state,
@@ -277,6 +281,17 @@ final class Deletions {
         Map.of(),
         drafts,
         Optional.empty());
+  }
+
+  /** No floor stops a retry of {@code bitmap} or {@code export}, which takes the next revision. */
+  private static boolean endsASum(Gone gone, LogEntry.State state) {
+    boolean isSummedUp =
+        gone.manifests.isEmpty()
+            ? gone.isAll && state.isSummedUp()
+            : gone.manifests.values().stream().allMatch(it -> Job.sumsUp(it.job().command()));
+    return isSummedUp
+        && (gone.isAll || !gone.files.isEmpty())
+        && namesIn(gone.manifests).allMatch(gone.files::contains);
   }
 
   private static Stream<String> namesIn(Map<ManifestName, Manifest> manifests) {

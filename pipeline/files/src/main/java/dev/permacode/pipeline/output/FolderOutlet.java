@@ -334,6 +334,19 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   @Override
+  public void checkNotForgotten(Inputs none) throws IOException {
+    try {
+      Outlet.super.checkNotForgotten(none);
+    } catch (PermacodeException e) {
+      // No retry can pass, so readers are to go on with the last run's files, if there was one.
+      if (!top.manifestFiles().isEmpty()) {
+        withdraw();
+      }
+      throw e;
+    }
+  }
+
+  @Override
   public void checkApart(Inputs inputs) throws IOException {
     inputs.checkNoneTwice();
     checkOutside(inputs);

@@ -13,8 +13,10 @@ import java.util.List;
 record Gap(OutputFolder top, Request request, List<InputFile> inputs) {
   /** Whether it is a new hour, and not a straggler, or a slip that must not stop a sound folder. */
   boolean isLeft() throws IOException {
-    if (!request.addsRows()) {
+    if (request.forgets()) {
       return false;
+    } else if (request.sumsUp()) {
+      return new Floors().closing(top.location(), top.head().state()).isPresent();
     } else if (top.lastNumber() == 0) {
       return isEmpty() || hasANewPartition();
     }

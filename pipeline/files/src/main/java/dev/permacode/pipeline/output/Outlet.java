@@ -15,6 +15,11 @@ public interface Outlet {
   /** The same, and refuses inputs whose outputs would fall on each other or on an input. */
   default void checkApart(Inputs inputs) throws IOException {}
 
+  /** Of inputs with no files. Refuses to sum up to nothing what has only been forgotten. */
+  default void checkNotForgotten(Inputs none) throws IOException {
+    Forgetting.checkNoneEmptied(none.folders());
+  }
+
   /** Refuses now whatever is known to stand in the plan's way. */
   Output open(Plan plan, SpareCores cores) throws IOException;
 }

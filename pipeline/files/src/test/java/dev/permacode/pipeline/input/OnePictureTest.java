@@ -157,6 +157,23 @@ final class OnePictureTest {
   }
 
   @Test
+  void aPatternDoesNotPassOverAnHourThatIsAllInStaging() throws Exception {
+    put("t/hour=6/_SUCCESS", "t/hour=7/_temporary/0/part-0.csv");
+    put("u/_SUCCESS", "u/_temporary/0/task/hour=7/part-0.csv");
+    for (String pattern : List.of("t/hour=*/part-*", "t/hour=7/part-*", "u/hour=*/part-*")) {
+      assertThatThrownBy(() -> Inputs.ofValuesOrNone(select(pattern), Part.WHOLE), pattern)
+          .hasMessageContaining("still arriving");
+    }
+    for (String pattern : List.of("t/hour=[56]/part-*", "t/hour=8/part-*", "u/hour=6/part-*")) {
+      assertThat(Inputs.ofValuesOrNone(select(pattern), Part.WHOLE).files()).isEmpty();
+    }
+
+    put("t/hour=8/part-0.csv");
+    assertThatThrownBy(() -> read(select("t/hour=*/part-*"))).hasMessageContaining("hour=7");
+    assertThat(read(select("t/hour=[68]/part-*"))).hasSize(1);
+  }
+
+  @Test
   void aPatternIsExpandedAgainIfAWriterFinishesMeanwhile() throws Exception {
     bitmap("bits/mon", "a");
     Selection early = select("bits/*/?.roaring");

@@ -154,10 +154,37 @@ final class FloorsTest extends OneLake {
     load("a --out days/day=0/hour=23");
     Files.createDirectory(folder.resolve("days/day=1"));
     for (String path : List.of("out/hour=[12]", "table", "days/day=1")) {
-      assertThat(forgetting.deleted(lake.at(path))).isZero();
-      assertThatThrownBy(() -> Forgetting.checkRecorded(lake.at(path)))
-          .hasMessageContaining("Nothing was forgotten");
+      assertForgetsNothing(path, path);
     }
+  }
+
+  @Test
+  void theAdviceForAnEmptiedDayLeadsToItsBeingForgotten(@TempDir Path folder) throws IOException {
+    lake = new Lake(new LocalFile(folder.toRealPath()), 0);
+    load("a --out out/day=2/hour=7");
+    Path day = Files.createDirectory(folder.resolve("out/day=1"));
+    assertForgetsNothing("out/day=1/hour=7", "the folder above");
+    assertForgetsNothing("out/day=1", "remove it and forget it again");
+    Files.delete(day);
+    assertThat(forgetting.deleted(lake.at("out/day=1"))).isOne();
+    assertThat(lake.alone(LoadLine.of("a --out out/day=1/hour=8"))).contains("forgotten");
+  }
+
+  @Test
+  void aDeletedHourWhoseRetryHasBegunIsNotTakenForForgotten() throws IOException {
+    load("b --out out/us");
+    load("a --out out/eu");
+    delete("out/eu/");
+    failAtCommit("a --out out/eu");
+    assertForgetsNothing("out/eu", "remove the folder");
+    deleteAndForget("out/eu");
+    assertThat(lake.alone(LoadLine.of("a --out out/eu"))).contains("forgotten");
+  }
+
+  private void assertForgetsNothing(String path, String advice) throws IOException {
+    assertThat(forgetting.deleted(lake.at(path))).isZero();
+    assertThatThrownBy(() -> Forgetting.checkRecorded(lake.at(path)))
+        .hasMessageContainingAll("Nothing was forgotten", advice);
   }
 
   @Test

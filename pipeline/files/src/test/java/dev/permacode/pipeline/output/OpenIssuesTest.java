@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.store.Audience;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,17 @@ final class OpenIssuesTest extends OneLake {
     load("b --out out/us");
     delete("out/eu/");
     expectFailure(NO_TRACE, () -> assertUnreadable("out", "eu"));
+  }
+
+  @Test
+  void aDeletedDayIsForgottenThoughALateHourHasComeFirst() throws Exception {
+    load("b --out out/us");
+    load("a --out out/eu/h0");
+    delete("out/eu/");
+    load("c --out out/eu/h1");
+    var _ = forgetting.deleted(lake.at("out/eu"));
+    String retry = lake.alone(LoadLine.of("a --out out/eu/h0"));
+    expectFailure(NO_TRACE, () -> assertThat(retry).contains("forgotten"));
   }
 
   @Test
@@ -59,6 +71,16 @@ final class OpenIssuesTest extends OneLake {
     load("8-ads --id 8 --append --revision 2");
     expectFailure(
         GLOB, () -> assertThatThrownBy(() -> read("out/7-ads.txt")).hasMessageContaining("8-ads"));
+  }
+
+  @Test
+  void aShellsGlobMissesAnHourThatIsAllInStaging() throws Exception {
+    for (String file : List.of("t/hour=6/a.txt", "t/hour=7/_temporary/0/a.txt")) {
+      assertThat(lake.at(file).create(Audience.EVERYONE, new byte[1])).isTrue();
+    }
+    expectFailure(
+        GLOB,
+        () -> assertThatThrownBy(() -> read("t/hour=6/a.txt")).hasMessageContaining("hour=7"));
   }
 
   @Test

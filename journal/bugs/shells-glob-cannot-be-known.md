@@ -9,6 +9,7 @@
 | The glob | The good use | It is |
 |---|---|---|
 | `*/all.roaring`, where `mon` has one, and `tue` has failed or spells it `All` | `clicks/all.roaring`, typed beside the unrelated `views` | Taken |
+| `hour=*/*.csv`, where Spark's files for hour 7 are all in `_temporary` | Hour 6's files, read while hour 7 is written | Taken |
 | `*-ads.csv`, where `7-ads.csv` lies beside `8-ads.r2.csv` | `7-ads.csv`, typed | Taken |
 | `01-??-??.csv`, where every file after the first day's is restated | `01-01-*` | [Refused](one-days-glob-is-refused-for-another-days-revision.md) |
 | `*-ads.csv` in the same folder | `01-01-*`, where the names end in `-ads.csv` | Refused |

@@ -168,17 +168,22 @@ public record OutputFolder(Location location) {
    * reads every entry.
    */
   public long highestRevisionEver(String idDigest) throws IOException {
-    long highest = 0;
+    return manifestsEver().stream()
+        .filter(name -> name.idDigest().startsWith(idDigest))
+        .mapToLong(ManifestName::revision)
+        .reduce(0, Math::max);
+  }
+
+  /** Those that its log has published. It reads every entry. */
+  public List<ManifestName> manifestsEver() throws IOException {
+    List<ManifestName> names = new ArrayList<>();
     for (long number : numbers()) {
-      for (String file : entry(number).manifests().keySet()) {
-        ManifestName name = ManifestName.parse(file);
-        highest =
-            Math.max(
-                highest,
-                name == null || !name.idDigest().startsWith(idDigest) ? 0 : name.revision());
-      }
+      entry(number).manifests().keySet().stream()
+          .map(ManifestName::parse)
+          .filter(Objects::nonNull)
+          .forEach(names::add);
     }
-    return highest;
+    return names;
   }
 
   /** Returns false if another run has created the entry after that one. */

@@ -162,6 +162,9 @@ public final class Adoption {
     found.forEach(this::shareOut);
     found.forEach(this::noteTombstone);
     shares.values().forEach(this::findNamesakes);
+    if (!found.isEmpty()) {
+      recallNamesakes(homes);
+    }
     int adopted = 0;
     for (String below : shares.descendingKeySet()) {
       adopted += convert(below) ? 1 : 0;
@@ -255,6 +258,18 @@ public final class Adoption {
       jobsById.computeIfAbsent(share.of.place().id(), _ -> new HashSet<>()).add(share.of.jobKey());
     }
     jobsById.values().stream().filter(jobs -> jobs.size() > 1).forEach(namesakes::addAll);
+  }
+
+  /** An earlier try may have given a job its own id, and then deleted its namesake's manifest. */
+  private void recallNamesakes(Set<String> homes) throws IOException {
+    Set<String> given = new HashSet<>();
+    for (String home : homes) {
+      Destinations.folderAt(top, home).manifestsEver().forEach(name -> given.add(name.idDigest()));
+    }
+    found.stream()
+        .map(Found::jobKey)
+        .filter(key -> given.contains(new Revision(key, 1).idDigest()))
+        .forEach(namesakes::add);
   }
 
   /** Returns false if the folder has been adopted, or written to, already. */

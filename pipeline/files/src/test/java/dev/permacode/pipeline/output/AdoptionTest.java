@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,10 @@ final class AdoptionTest extends OneLake {
 
   private void earlierLoad(String id, String file) throws IOException {
     lake.earlierManifest(id, "\"files\":{\"%s.txt\":5}".formatted(file));
+    putRow(file);
+  }
+
+  private void putRow(String file) {
     store.objects.put("/lake/out/" + file + ".txt", "x 000".getBytes(UTF_8));
   }
 
@@ -77,6 +82,33 @@ final class AdoptionTest extends OneLake {
     assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
     load("b --id h2 --append");
     assertHolds("b eu/a");
+  }
+
+  @Test
+  void aJobKeepsOneIdWhereverTheFirstTryIsKilled() {
+    atEveryStep(
+        requests -> {
+          earlierLoad(new UUID(2, 2).toString(), "eu/l");
+          String late = store.objects.firstKey();
+          String inPartition = new String(store.objects.remove(late), UTF_8).replace("eu/", "");
+          store.objects.put(late.replace("out/", "out/eu/"), inPartition.getBytes(UTF_8));
+          lake.earlierManifest(RANDOM, "\"files\":{\"a.txt\":5,\"eu/b.txt\":5}");
+          List.of("a", "eu/b").forEach(this::putRow);
+
+          Actors.Actor first =
+              lake.actors.start(true, () -> Adoption.adopt(lake.at("out"), lake.actors));
+          boolean lives = first.step(requests);
+          first.kill();
+          var _ = Adoption.adopt(lake.at("out"));
+
+          String id =
+              lake.alone(LoadLine.of("eu/b=y --id fix --append"))
+                  .replaceAll(".*(--id [0-9a-f]{32}).*", "$1");
+          forgetNotes();
+          load("c eu/b=y --append --revision 2 " + id);
+          assertHolds("c eu/b=y eu/l");
+          return lives;
+        });
   }
 
   @Test

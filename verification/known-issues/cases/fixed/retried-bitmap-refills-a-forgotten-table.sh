@@ -14,16 +14,16 @@ unset PERMACODE_CREDENTIAL
 trap '{ for j in $(jobs -pr); do kill -KILL $j; done; wait; } 2>/dev/null; cd /; rm -rf "$W"' EXIT
 pc() { "$PC" "$@"; }
 must() { "$@" || {
-	echo "SETUP FAILED: $*" >&2
-	exit 2
+  echo "SETUP FAILED: $*" >&2
+  exit 2
 }; }
 fault() {
-	echo "FAULT: $*"
-	exit 1
+  echo "FAULT: $*"
+  exit 1
 }
 csv() {
-	mkdir -p "$(dirname "$1")"
-	printf '%s\n' user "${@:2}" >"$1"
+  mkdir -p "$(dirname "$1")"
+  printf '%s\n' user "${@:2}" >"$1"
 }
 "$PC" node --data n0 --listen $PERMACODE_CLUSTER --seeds $PERMACODE_CLUSTER --memory 384m >n0.log 2>&1 &
 must pc init >/dev/null
@@ -32,8 +32,8 @@ csv events/day=1/a.csv ann bob cy
 csv events/day=2/a.csv dee
 table() { pc bitmap coded/day=$1 --column user_code --table --out tables/day=$1; }
 for d in 1 2; do
-	must pc load d events/day=$d --column user --out coded/day=$d
-	must table $d
+  must pc load d events/day=$d --column user --out coded/day=$d
+  must table $d
 done
 must test "$(pc count tables)" = 4
 rm -r tables/day=1

@@ -350,13 +350,16 @@ final class Change {
         || now == null
         || then.whole() != now.whole()
         || !then.fingerprint().equals(now.fingerprint())) {
+      // Before revisions, the fingerprints of decode and mark included their PATHs.
+      boolean isComparable =
+          then != null && (own.job().options().isPresent() || own.job().encodes());
       throw advice.needsRevision(
           "%s is from an earlier run, %s"
               .formatted(
                   folder.location().resolve(name),
-                  then == null
-                      ? "which kept no record of its input"
-                      : "and this one lacks its input, byte for byte, or reads it otherwise"));
+                  isComparable
+                      ? "and this one lacks its input, byte for byte, or reads it otherwise"
+                      : "which kept no record of its input that this one can compare"));
     }
   }
 

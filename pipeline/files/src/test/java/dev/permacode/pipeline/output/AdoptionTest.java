@@ -122,6 +122,22 @@ final class AdoptionTest extends OneLake {
   }
 
   @Test
+  void anAdoptedDecodeIsNotSaidToHaveHadOtherInput() throws IOException {
+    lake.earlierManifest(
+        "h1",
+        """
+        "files":{"a.txt":5},"contents":{"a.txt":{"crc32c":"0","rows":1,
+         "input":{"path":"","bytes":2,"whole":true,"fingerprint":"with its PATHs"}}}""");
+    putRow("a");
+    store.objects.replaceAll(
+        (_, text) -> new String(text, UTF_8).replace("load", "decode").getBytes(UTF_8));
+    adopt();
+    refuse("a --command decode", "no record of its input", "--revision 2");
+    load("a --command decode --revision 2");
+    assertHolds("a");
+  }
+
+  @Test
   void aRestatedPartitionStillLacksItsPart() throws IOException {
     earlierLoad("fixed", "eu/b");
     store.objects.replaceAll(

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node gives up its copy only for ones that are on other disks, and not just in their caches. */
 class OtherCopiesTest {
@@ -60,6 +62,31 @@ class OtherCopiesTest {
     scene.world.runFor(A_WHILE);
 
     assertThat(full.drive().packs()).contains(file);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {NodeRequest.Prove.class, NodeRequest.Verify.class})
+  void aHolderThatPausesWhenItIsAskedHoldsUpNoRepair(Class<?> question) {
+    Host full = loadInto(3).getFirst();
+    String file = full.drive().packs().getFirst();
+    List<SimProcess> paused = new ArrayList<>();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (paused.isEmpty() && from.equals(full.process()) && question.isInstance(request)) {
+              paused.add(to);
+              to.pause();
+            }
+          }
+        });
+    full.drive().leaveRoomFor(0);
+    full.drive().damage(file, new Damage(Damage.Shape.CUT_SHORT, 10, 11));
+    assertThat(scene.world.runUntil(() -> !paused.isEmpty(), Scene.LIMIT)).isTrue();
+    full.drive().mend();
+    scene.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(full.drive().packs()).anyMatch(pack -> full.drive().size(pack) > 1500);
   }
 
   @Test

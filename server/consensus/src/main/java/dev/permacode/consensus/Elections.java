@@ -1,5 +1,6 @@
 package dev.permacode.consensus;
 
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
 import java.time.Duration;
@@ -18,6 +19,9 @@ final class Elections {
   /** A vote waits for the voter's disk. */
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** After a campaign that outlasted that, or slow disks would never elect anyone. */
+  private static final Duration SLOW_VOTE_TIMEOUT = Duration.ofSeconds(6);
+
   private final Voter voter;
   private final Log log;
   private final Post post;
@@ -28,6 +32,8 @@ final class Elections {
    * Whether any voter that answered the last poll suspects a loss: see {@link Voter#suspectsLoss}.
    */
   private boolean anySuspectsLoss;
+
+  private Duration voteTimeout = VOTE_TIMEOUT;
 
   Elections(Voter voter, Post post, Applier applier, Consumer<Leadership> duties) {
     this.voter = voter;
@@ -98,12 +104,14 @@ final class Elections {
       roster = log.roster();
       boot = voter.boot();
     }
-    if (!poll(vote, roster, VOTE_TIMEOUT)) {
-      return;
+    Deadline usual = new Deadline(voter.scheduler, VOTE_TIMEOUT);
+    boolean elected = poll(vote, roster, voteTimeout);
+    if (elected) {
+      voter.await(() -> log.hasSaved(log.changes()) || log.term() != vote.term(), voteTimeout);
     }
-    voter.await(() -> log.hasSaved(log.changes()) || log.term() != vote.term(), VOTE_TIMEOUT);
+    voteTimeout = usual.passed() ? SLOW_VOTE_TIMEOUT : VOTE_TIMEOUT;
     synchronized (voter) {
-      if (voter.boot() == boot && log.term() == vote.term() && isFit()) {
+      if (elected && voter.boot() == boot && log.term() == vote.term() && isFit()) {
         Leadership won =
             new Leadership(
                 voter,

@@ -164,6 +164,20 @@ class DiskTroubleTest {
   }
 
   @Test
+  void votersWhoseDisksTakeSecondsToSyncElectALeader() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          cluster.nodes.forEach(node -> Stories.slowSyncs(node, Duration.ofSeconds(4)));
+          leader.losePower();
+
+          assertThat(Stories.commitsSlowly(cluster)).isTrue();
+        });
+  }
+
+  @Test
   void aCheckFindsAnyRottenBitAndHealsItWithNoOtherVoter() {
     Stories.tell(
         1,

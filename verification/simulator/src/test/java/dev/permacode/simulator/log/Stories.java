@@ -41,6 +41,21 @@ final class Stories {
     return cluster.voters().stream().filter(node -> !node.equals(leader)).toList();
   }
 
+  static void slowSyncs(LogNode node, Duration each) {
+    node.drive.beforeOperation(
+        (operation, _) -> {
+          if (operation.equals("sync")) {
+            node.process().sleep(each);
+          }
+        });
+  }
+
+  /** Whether a command is committed within two minutes, however long that one takes. */
+  static boolean commitsSlowly(LogCluster cluster) {
+    int before = cluster.history().size();
+    return cluster.tryToCommit(Duration.ofMinutes(2)) || cluster.history().size() > before;
+  }
+
   static void awaitAdvice(LogCluster cluster, LogNode node, String words) {
     cluster.await("'" + words + "'", () -> node.waitingFor().contains(words));
   }

@@ -58,6 +58,12 @@ final class ByteSweep extends Sweep<ByteSweep.Harm> {
             all.add(new Harm(kind, largest, range, ranges, shape));
           }
         }
+        // A pack ends with its directory. Harm to a page beside it would give the file away.
+        int slivers = Math.ceilDiv(drive.size(name), LEAST_RANGE_BYTES);
+        if (slivers > ranges) {
+          all.add(
+              new Harm(kind, largest, slivers - 1, slivers, Damage.Shape.BIT_FLIPS_ON_THE_DEVICE));
+        }
       }
     }
     return all;

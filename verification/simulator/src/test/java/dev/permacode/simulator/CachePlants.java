@@ -71,7 +71,7 @@ final class CachePlants {
                   "storage.PopularStrings", "&& Arrays.binarySearch(barred, codes[key]) < 0", "")),
           new Plant(
               "verify reads the cache",
-              "test RestartedScrubTest rotIsFoundThoughTheNodeNeverRunsForAWholePeriod",
+              BYTES,
               new Edit(
                   "storage.PackCheck", "pack.disk().openUncached(name)", "pack.disk().open(name)")),
           new Plant(

@@ -390,9 +390,7 @@ public final class Load implements AutoCloseable {
       long attempt = participation.attempt();
       Routing routing = router.choice.routing();
       long startNanos = scheduler.nanoTime();
-      boolean resent = run.resendAstray(attempt, routing);
-      resent |= excess.resendAstray(attempt, routing);
-      if (deliverAstray(crew, attempt, routing.digest()) || resent) {
+      if (resendAstray(crew, attempt, routing)) {
         // Sending again is no progress, but a large load must be given the time for it: all
         // of it for each replica that may fail, and then half, so that nodes that fail in turn end
         // it.
@@ -421,6 +419,21 @@ public final class Load implements AutoCloseable {
       }
     }
     return Optional.empty();
+  }
+
+  private boolean resendAstray(Crew crew, long attempt, Routing routing) {
+    boolean resent;
+    try {
+      resent = run.resendAstray(attempt, routing);
+      resent |= excess.resendAstray(attempt, routing);
+    } catch (PermacodeException e) {
+      // What was staged earlier may commit meanwhile, and nodes then turn the pieces away.
+      if (e.kind() == Kind.UNAVAILABLE && participation.committed().isPresent()) {
+        return true;
+      }
+      throw e;
+    }
+    return deliverAstray(crew, attempt, routing.digest()) || resent;
   }
 
   /** Learns what the crew has learnt, and names its runs. Returns whether they have changed. */

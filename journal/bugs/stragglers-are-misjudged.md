@@ -1,8 +1,8 @@
-# On slow disks, stragglers are sometimes misjudged
+# On slow disks, a small load struck a sound node
 
-- **Found by:** `SlowDisksTest` on seeds 1 to 20 (`-Dseed=N`). Of 160 runs 7 failed, on five seeds.
-- **Shows as:** Beside a hung disk, a small load also struck a sound node (3 seeds). A failed disk was struck a little late, or one ten times slower not at all (2 seeds). Every code was right.
-- **Cause:** `Stragglers` compares estimates. In two traced runs, a sound node that was still reading was given 4.5 and 4.7 s more, and its stand-ins 1.4 and 1.9, from about ten strings each.
-  The late strikes were not traced on these seeds.
-- **Fix:** None yet. [Shorter reads](slow-read-is-taken-for-hung.md) only changed the seeds.
-- **Test:** `SlowDisksTest.norDoesItStrikeASoundNodeOnAnySeed`, which is expected to fail. The other methods run on seed 1.
+- **Found by:** `SlowDisksTest`, on seeds 4, 11 and 19.
+- **Showed as:** Two strikes for one hung disk. Every code was right.
+- **Cause:** `Stragglers` took a node's recent pace from about a second. Steps that share a disk end together, so few may end in that time.
+- **Fix:** A time no longer than the allowed pause gives no recent pace. Counting running steps as done also cured it, but struck failed disks late or never, in at least 14 runs of 40.
+- **Test:** `SlowDisksTest`, on seeds 1 to 20.
+- **Left:** Late strikes were once seen on seeds 5 and 14. They had gone before this fix, and were never traced.

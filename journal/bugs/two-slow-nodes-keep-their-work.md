@@ -1,7 +1,8 @@
 # Two slow nodes that share shards keep their work
 
 - **Found by:** Its developers (models).
-- **Shows as:** A load waits for a slow node if another with its shards is slow too, or if it stands in for a dead one. It does end, with the right codes.
+- **Showed as:** A load waited for a slow node if another with its shards was slow too. It did end, with the right codes.
 - **Cause:** Work moves only to idle stand-ins, and only once, so that [strikes don't spread](../strikes.md).
-- **Fix:** None has been tried. The two would have to be judged and struck together, since striking one makes the other a stand-in.
-- **Test:** `StragglersTest.oneOfTwoSlowNeighboursLosesItsWork`, which is expected to fail.
+- **Fix:** A node is judged and struck together with its busy stand-ins, if each is a straggler and idle holders can take all their shards.
+- **Test:** `StragglersTest.twoSlowNeighboursLoseTheirWorkTogether`.
+- **Left:** A slow node that stands in for a dead one keeps its work until it stops.

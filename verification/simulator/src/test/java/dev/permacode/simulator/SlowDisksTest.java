@@ -17,7 +17,6 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskSpeed;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,10 +32,14 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Hours that wait for their disks. Work moves once, and only away from a node that has failed. */
+@ParameterizedClass(name = "seed {0}")
+@MethodSource("seeds")
 class SlowDisksTest implements Observer {
   private static final int NODES = 12;
   private static final int WRITERS = 6;
@@ -52,10 +55,9 @@ class SlowDisksTest implements Observer {
 
   private record Hour(Duration time, int strikes, long offered) {}
 
-  private static final int SEED = Integer.getInteger("seed", 1);
-  private Scene scene;
-  private Random random;
-  private List<String> known;
+  private final Scene scene;
+  private final Random random;
+  private final List<String> known;
   private final Map<String, Long> codes = new HashMap<>();
   private long offered;
   private long struckAtNanos = Long.MAX_VALUE;
@@ -63,15 +65,14 @@ class SlowDisksTest implements Observer {
   /** To an offer, before the strike. */
   private long lastAnswerNanos;
 
-  SlowDisksTest() {
-    begin(SEED);
+  static IntStream seeds() {
+    return IntStream.rangeClosed(Integer.getInteger("seed", 1), Integer.getInteger("seed", 20));
   }
 
-  private void begin(int seed) {
+  SlowDisksTest(int seed) {
     scene = new Scene(seed, NODES, 8 * NODES, 32 << 20);
     random = new Random(seed);
     known = fresh(240_000);
-    codes.clear();
     load(known);
     scene.world.runFor(Duration.ofSeconds(10));
     scene.cluster.runDisksAt(new DiskSpeed(60, 1 << 15, Duration.ofMillis(1), 64));
@@ -125,19 +126,6 @@ class SlowDisksTest implements Observer {
 
     assertThat(load(known.subList(0, 120)).strikes).isOne();
     assertThat(Duration.ofNanos(struckAtNanos - start)).isLessThan(Duration.ofSeconds(8));
-  }
-
-  /** About one seed in seven shows it, and which ones changes with the product. */
-  @Test
-  void norDoesItStrikeASoundNodeOnAnySeed() throws Exception {
-    int strikes = 1;
-    for (int seed = 2; seed <= 60 && strikes == 1; seed++) {
-      begin(seed);
-      scene.host(NODES - 1).drive().slowBy(100_000);
-      strikes = load(known.subList(0, 120)).strikes;
-    }
-    int last = strikes;
-    KnownIssue.expectFailure("stragglers-are-misjudged", () -> assertThat(last).isOne());
   }
 
   @Test

@@ -96,12 +96,12 @@ final class Balancer {
     }
     Stragglers.find(routing, counts, roster.isReading())
         .ifPresent(
-            it ->
-                strike(
-                    it.node(),
-                    routing,
-                    "It needs about %.1f s more, and other holders %.1f s."
-                        .formatted(it.ownSeconds(), it.standInsSeconds())));
+            it -> {
+              String why =
+                  "It needs about %.1f s more, and other holders %.1f s."
+                      .formatted(it.ownSeconds(), it.standInsSeconds());
+              it.nodes().forEach(node -> strike(node, routing, why));
+            });
     Routing now = roster.routing(routing.layout());
     counts.forEach(
         (node, its) -> {

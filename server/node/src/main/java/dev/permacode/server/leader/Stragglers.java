@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Work;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -47,8 +48,8 @@ final class Stragglers {
     }
   }
 
-  /** The seconds that a node needs to finish, and those that its stand-ins would. */
-  record Verdict(int node, double ownSeconds, double standInsSeconds) {}
+  /** The seconds that the quickest of the nodes needs to finish, and that their stand-ins would. */
+  record Verdict(List<Integer> nodes, double ownSeconds, double standInsSeconds) {}
 
   private final Routing routing;
   private final Map<Integer, Counts> counts;
@@ -73,7 +74,7 @@ final class Stragglers {
   }
 
   /**
-   * The node whose loss would gain the most, if any would.
+   * The nodes whose loss would gain the most, if any would.
    *
    * @param counts of the nodes that are up
    * @param reading whether writers have more to read, which is taken to be as much again
@@ -94,11 +95,17 @@ final class Stragglers {
         .max(Comparator.comparingDouble(it -> it.ownSeconds - it.standInsSeconds));
   }
 
+  /** Slow neighbours would wait for each other, so a node is judged with its busy stand-ins. */
   private Optional<Verdict> judge(int node) {
-    Map<Integer, List<Integer>> moved = byServer(shardsOf(node), routing.striking(node));
+    List<Integer> group = new ArrayList<>(List.of(node));
+    movedFrom(List.of(node)).keySet().stream()
+        .filter(other -> other != node && !hasStopped(other) && !of(other).isIdle())
+        .forEach(group::add);
+    Map<Integer, List<Integer>> moved = movedFrom(group);
     // Two that have stopped must not wait for each other.
-    moved.keySet().removeIf(other -> other == node || of(other).stillNanos() > STOPPED_NANOS);
+    moved.keySet().removeIf(other -> group.equals(List.of(other)) || hasStopped(other));
     if (moved.isEmpty()
+        || !group.stream().allMatch(it -> of(it).busyNanos() > pauseNanos)
         || !moved.keySet().stream().allMatch(it -> counts.containsKey(it) && of(it).isIdle())) {
       return Optional.empty();
     }
@@ -110,13 +117,30 @@ final class Stragglers {
             .orElseThrow();
     // A stand-in is slow because it is cold, and the next would be too. So work moves once.
     boolean comparable =
-        !routing.standsIn(node)
-            && !routing.isAvoided(node)
+        group.stream().noneMatch(it -> routing.standsIn(it) || routing.isAvoided(it))
             && moved.keySet().stream().allMatch(it -> of(it).searches.done() > 0);
-    double own = Math.max((double) of(node).stillNanos(), comparable ? nanosLeft(node) : 0);
+    double own =
+        group.stream()
+            .mapToDouble(
+                it -> Math.max((double) of(it).stillNanos(), comparable ? nanosLeft(it) : 0))
+            .min()
+            .orElseThrow();
     return own - MARGIN * theirs > (double) (comparable ? pauseNanos : STOPPED_NANOS)
-        ? Optional.of(new Verdict(node, own / 1e9, theirs / 1e9))
+        ? Optional.of(new Verdict(group, own / 1e9, theirs / 1e9))
         : Optional.empty();
+  }
+
+  /** Who would serve the nodes' shards, if each had one more strike. */
+  private Map<Integer, List<Integer>> movedFrom(List<Integer> nodes) {
+    Routing after = routing;
+    for (int node : nodes) {
+      after = after.striking(node);
+    }
+    return byServer(nodes.stream().flatMap(node -> shardsOf(node).stream()).toList(), after);
+  }
+
+  private boolean hasStopped(int node) {
+    return of(node).stillNanos() > STOPPED_NANOS;
   }
 
   private double nanosLeft(int node) {
@@ -146,14 +170,15 @@ final class Stragglers {
 
   /**
    * A mean since the start would hide that the disk has since slowed, or the cached shards are
-   * done.
+   * done. Steps that share a disk end together, so a time as short as a pause shows no pace.
    */
-  private static double nanosEachLately(Counts node) {
+  private double nanosEachLately(Counts node) {
+    long nanos = node.searches.busyNanos() - node.halfway.busyNanos();
     double done =
         Math.max(
             (double) (node.searches.done() - node.halfway.done()),
             (double) node.searches.running() / 2);
-    return done <= 0 ? 0 : (double) (node.searches.busyNanos() - node.halfway.busyNanos()) / done;
+    return done <= 0 || nanos <= pauseNanos ? 0 : (double) nanos / done;
   }
 
   private Counts of(int node) {

@@ -8,11 +8,9 @@ import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Work;
 import dev.permacode.server.leader.Stragglers.Counts;
-import dev.permacode.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,8 +37,10 @@ class StragglersTest {
     counts.put(node, new Counts(work, Work.NONE, Work.NONE));
   }
 
-  private Optional<Integer> straggler(boolean reading) {
-    return Stragglers.find(routing, counts, reading).map(Stragglers.Verdict::node);
+  private List<Integer> straggler(boolean reading) {
+    return Stragglers.find(routing, counts, reading)
+        .map(Stragglers.Verdict::nodes)
+        .orElse(List.of());
   }
 
   @Test
@@ -48,7 +48,7 @@ class StragglersTest {
     searching(5, 700, 100, 800, 5, 1);
     assertThat(straggler(false)).isEmpty();
     searching(5, 1340, 100, 160, 5, 1);
-    assertThat(straggler(false)).contains(5);
+    assertThat(straggler(false)).containsExactly(5);
   }
 
   @Test
@@ -57,20 +57,20 @@ class StragglersTest {
     Work halfway = new Work(800, 100, 700, 2 * SECOND, 0);
     counts.compute(
         5, (_, its) -> new Counts(Objects.requireNonNull(its).searches(), Work.NONE, halfway));
-    assertThat(straggler(false)).contains(5);
+    assertThat(straggler(false)).containsExactly(5);
   }
 
   @Test
   void workThatWritersHoldBackCountsAsLeft() {
     searching(5, 0, 100, 160, 5, 1);
-    assertThat(straggler(false)).contains(5);
+    assertThat(straggler(false)).containsExactly(5);
   }
 
   @Test
   void aNodeThatIsNearlyDoneLosesItsWorkOnlyIfMoreWavesAreToCome() {
     searching(5, 0, 100, 1500, 50, 1);
     assertThat(straggler(false)).isEmpty();
-    assertThat(straggler(true)).contains(5);
+    assertThat(straggler(true)).containsExactly(5);
   }
 
   @Test
@@ -90,16 +90,22 @@ class StragglersTest {
     searching(standIn, 1700, 100, 200, 60, 15);
     assertThat(straggler(false)).isEmpty();
     searching(standIn, 1700, 100, 200, 105, 60);
-    assertThat(straggler(false)).contains(standIn);
+    assertThat(straggler(false)).containsExactly(standIn);
   }
 
   @Test
-  void oneOfTwoSlowNeighboursLosesItsWork() throws Exception {
+  void twoSlowNeighboursLoseTheirWorkTogether() {
     searching(5, 1340, 100, 160, 5, 1);
     searching(standInFor(5), 1340, 100, 160, 5, 1);
 
-    KnownIssue.expectFailure(
-        "two-slow-nodes-keep-their-work", () -> assertThat(straggler(false)).isPresent());
+    assertThat(straggler(false)).containsExactlyInAnyOrder(5, standInFor(5));
+  }
+
+  @Test
+  void allHoldersOfAShardKeepTheirs() {
+    IntStream.of(routing.layout().holdersOf(0)).forEach(it -> searching(it, 1340, 100, 160, 5, 1));
+
+    assertThat(straggler(false)).isEmpty();
   }
 
   private int standInFor(int node) {

@@ -51,6 +51,7 @@ final class Roster {
   private long lastHeardNanos;
   private long lastWorkNanos;
   private long signsOfWork;
+  private long reportsOfMoreWork;
 
   Roster(Scheduler scheduler, int parts, Strikes strikes) {
     this.scheduler = scheduler;
@@ -70,6 +71,9 @@ final class Roster {
     if (current != null && !supersedes(report, current, layout)) {
       hearSecondRun(report, current.report());
       return;
+    }
+    if (current != null && report.work() > current.report().work()) {
+      reportsOfMoreWork++;
     }
     if (current != null && onlyLives(report, current.report())) {
       byPart.put(
@@ -221,6 +225,11 @@ final class Roster {
   /** Rises while any writer is still reading or sending. */
   synchronized long signsOfWork() {
     return signsOfWork;
+  }
+
+  /** Unlike {@link #signsOfWork}, this stands still while a writer only waits. */
+  synchronized long reportsOfMoreWork() {
+    return reportsOfMoreWork;
   }
 
   /** Names the parts that are still needed and have no living writer, or else a stalled one. */

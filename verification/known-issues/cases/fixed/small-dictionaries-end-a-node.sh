@@ -2,7 +2,7 @@
 # A few dozen tiny dictionaries end a node: each has the default shards and 7 loads of 1,000 short strings. `create` accepts them all,
 # with every node present, and then a node exits with OutOfMemoryError. One of 64m shows it soonest. At 256m it takes about 70 (MEMORY=256m COUNT=100).
 # Cause: ShardRoom counts 1 KiB for each of a dictionary's first 256 replicas on a node, but a replica takes 250 bytes and 800 for each file, and MergePolicy leaves up to 7 files a tier for good.
-# Right: the loads commit, or `create` or a load is refused and the node goes on. CONTROL=1 makes the same loads into one dictionary.
+# Right: `create` may be refused, but every load into a dictionary that it accepted commits. CONTROL=1 makes the same loads into one dictionary.
 set -u
 P=${PORT:?}
 PC=${PERMACODE:-$PWD/bin/permacode}
@@ -27,7 +27,13 @@ public class Fill {
     Dictionary only = cluster.create("only", options);
     try {
       IntStream.range(0, Integer.parseInt(args[1])).parallel().forEach(d -> {
-        Dictionary dictionary = args[0].isEmpty() ? cluster.create("d" + d, options) : only;
+        Dictionary dictionary;
+        try {
+          dictionary = args[0].isEmpty() ? cluster.create("d" + d, options) : only;
+        } catch (PermacodeException refused) {
+          if (refused.getMessage().contains("MiB of heap for shards")) return;
+          throw refused;
+        }
         for (int hour = 0; hour < 7; hour++) {
           String prefix = "user-" + d + "-" + hour + "-";
           dictionary.load(Strings.of(IntStream.range(0, 1000).mapToObj(i -> prefix + i).toList()));
@@ -36,7 +42,7 @@ public class Fill {
       });
     } catch (PermacodeException e) {
       System.err.println(e.getMessage());
-      System.exit(e.kind() == PermacodeException.Kind.INVALID ? 0 : 3);
+      System.exit(3);
     }
     System.exit(0);
   }
@@ -62,8 +68,12 @@ ended && {
 wait $client
 status=$?
 if ((status == 3)); then
-  echo "FAULT: a node stopped answering after $(wc -l <done.txt) dictionaries"
+  echo "FAULT: a request failed after $(wc -l <done.txt) dictionaries"
   exit 1
 fi
 ((status == 0)) && "$PC" status | grep '2 of 2 nodes are up' || exit 2
-echo "OK: the nodes go on"
+(($(wc -l <done.txt) >= 20)) || {
+  echo "FAULT: only $(wc -l <done.txt) dictionaries were accepted"
+  exit 1
+}
+echo "OK: the nodes hold all $(wc -l <done.txt) dictionaries that they accepted"

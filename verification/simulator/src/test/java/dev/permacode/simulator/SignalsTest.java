@@ -116,6 +116,77 @@ class SignalsTest implements Observer {
     scene.awaitStatus(now -> now.ready() && now.problems().isEmpty());
   }
 
+  /** A quota too gives back the room of a load that failed. */
+  private void keepQuotaAt(long bytes) {
+    scene.cluster.hosts().forEach(host -> host.drive().allowOnly(bytes));
+    keepRoomFor(bytes);
+  }
+
+  @Test
+  void soAreThoseWhoseQuotaIsNearlyUsedUp() {
+    keepQuotaAt(200_000);
+    loadTooMuch();
+    scene.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(status().ready()).isFalse();
+    assertThat(status().problems()).anyMatch(it -> it.matches("Node n1:7000: .*quota.*"));
+
+    mended = true;
+    scene.cluster.hosts().forEach(host -> host.drive().mend());
+    scene.awaitStatus(now -> now.ready() && now.problems().isEmpty());
+  }
+
+  @Test
+  void aSmallLoadStillFitsUnderSuchAQuota() {
+    keepQuotaAt(200_000);
+    loadTooMuch();
+    scene.awaitStatus(now -> !now.ready());
+
+    client.call(_ -> scene.load(ids));
+
+    scene.awaitStatus(now -> now.ready() && now.problems().isEmpty());
+  }
+
+  @Test
+  void aLoadThatIsTooLargeForAQuotaWithRoomStopsNoOther() {
+    keepQuotaAt(1_200_000);
+    loadTooMuch();
+    scene.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(status().ready()).isTrue();
+  }
+
+  @Test
+  void aVoterWhoseCatalogDiskAloneIsDeadIsNamedAndCanBeDrained() {
+    Host voter = scene.cluster.leader().orElseThrow();
+    voter
+        .drive()
+        .beforeOperation(
+            (_, file) -> {
+              if (file.startsWith(Host.CATALOG)) {
+                voter.drive().failNext(DiskError.REFUSAL);
+              }
+            });
+    client.call(_ -> scene.load(ids));
+    scene.awaitStatus(
+        now ->
+            now.problems()
+                .toString()
+                .contains(voter.address() + ": Its catalog has not caught up"));
+
+    client.call(
+        it -> {
+          it.drain(voter.address());
+          return true;
+        });
+
+    scene.awaitStatus(now -> now.problems().isEmpty());
+    assertThat(status().nodes())
+        .filteredOn(ClusterStatus.NodeStatus::voter)
+        .hasSize(3)
+        .noneMatch(node -> node.address().equals(voter.address().toString()));
+  }
+
   @Test
   void aLoadThatIsTooLargeForDisksWithRoomStopsNoOther() {
     keepRoomFor(1_200_000);

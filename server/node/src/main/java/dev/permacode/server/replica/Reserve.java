@@ -7,7 +7,7 @@ import java.time.Duration;
 /** The free space that loads and the catalog's log need, and that moving replicas must leave. */
 final class Reserve {
   /** A disk is full once it has less free than this, or than this share of what the node stores. */
-  private static final long LEAST_FREE_BYTES = 1 << 20;
+  static final long LEAST_FREE_BYTES = 1 << 20;
 
   private static final int STORED_PER_FREE_BYTE = 16;
 

@@ -20,17 +20,19 @@ final class WriteTrial {
 
   private final Disk disk;
   private final DiskWatch watch;
+  private final LastLoad lastLoad;
   private final Chore trying;
   private final Deadline rest;
 
   /** The size of file that may not fit. */
   private long fileBytes;
 
-  WriteTrial(Scheduler scheduler, Disk disk, DiskWatch watch) {
+  WriteTrial(Scheduler scheduler, Disk disk, DiskWatch watch, LastLoad lastLoad) {
     this.disk = disk;
     this.watch = watch;
+    this.lastLoad = lastLoad;
     this.rest = new Deadline(scheduler, Duration.ofSeconds(2));
-    this.trying = new Chore(scheduler, Duration.ofSeconds(1), this::tryBoth);
+    this.trying = new Chore(scheduler, Duration.ofSeconds(1), this::tryAll);
   }
 
   void start() {
@@ -59,24 +61,36 @@ final class WriteTrial {
     return watch.hangs() ? "Its disk hangs. Mend or replace it." : trying.trouble();
   }
 
-  private void tryBoth() {
+  private void tryAll() {
     fileBytes = Math.max(fileBytes, watch.takeFailedSize());
-    write(disk::createBulk, 0, "It can't write to its disk. ", this::readBack);
+    write(disk::createBulk, 0, BYTES, "It can't write to its disk. ", this::readBack);
     if (fileBytes > BYTES) {
       // Only its end is written, so it takes no room.
       write(
           disk::create,
           fileBytes - BYTES,
+          fileBytes,
           "It can't write large files. See its limit on their size (ulimit -f). ",
           () -> {});
     }
     fileBytes = 0;
+    // A quota doesn't show in the free space, so only a write tells whether the disk is full.
+    if (lastLoad.lackedRoom() && disk.freeBytes() > 2 * Reserve.LEAST_FREE_BYTES) {
+      write(
+          disk::createBulk,
+          0,
+          Reserve.LEAST_FREE_BYTES,
+          "Loads do not fit, though its disk shows free space. See its user's quota. ",
+          () -> {});
+    }
   }
 
   private void write(
-      Function<String, Disk.File> create, long position, String ifItFails, Runnable check) {
+      Function<String, Disk.File> create, long from, long to, String ifItFails, Runnable check) {
     try (Disk.File file = create.apply(NAME)) {
-      file.write(position, contents(), 0, BYTES);
+      for (long position = from; position < to; position += BYTES) {
+        file.write(position, contents(), 0, BYTES);
+      }
       file.sync();
       disk.syncDirectory();
       check.run();

@@ -37,7 +37,7 @@ class WriteTrialTest {
   @Test
   void aLimitOnTheSizeOfFilesShowsForAsLongAsItLasts(@TempDir Path folder) {
     Disk disk = limited(folder);
-    WriteTrial trial = new WriteTrial(clock, disk, watch);
+    WriteTrial trial = new WriteTrial(clock, disk, watch, new LastLoad());
     try (Disk.File file = watch.watched(disk.create("large"))) {
       assertThatThrownBy(() -> file.write(largestFile, new byte[1], 0, 1));
     }

@@ -51,6 +51,7 @@ public final class Drive {
 
   Memory memory = (_, _, _, _) -> {};
   long freeBytes = ROOMY_BYTES;
+  boolean hasQuota;
 
   /** With none, reads take no time, and nothing leaves the cache. */
   @Nullable Device device;
@@ -264,10 +265,17 @@ public final class Drive {
     freeBytes = bytes;
   }
 
+  /** As a user's quota does, which doesn't show in the free space. */
+  public void allowOnly(long bytes) {
+    freeBytes = bytes;
+    hasQuota = true;
+  }
+
   public void mend() {
     errorPercent = 0;
     slowBy(1);
     unreadable.clear();
     freeBytes = ROOMY_BYTES;
+    hasQuota = false;
   }
 }

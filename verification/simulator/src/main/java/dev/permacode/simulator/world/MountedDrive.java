@@ -151,7 +151,7 @@ final class MountedDrive implements Disk {
 
   @Override
   public long freeBytes() {
-    return drive.freeBytes;
+    return drive.hasQuota ? Drive.ROOMY_BYTES : drive.freeBytes;
   }
 
   @Override

@@ -27,9 +27,13 @@ public final class OneTest {
       throws ReflectiveOperationException, IOException {
     String within = "dev.permacode.simulator." + (args[0].equals("log") ? "log." : "");
     Class<?> type = Class.forName(within + args[1]);
-    Constructor<?> constructor = type.getDeclaredConstructor();
+    Constructor<?> constructor = type.getDeclaredConstructors()[0];
     constructor.setAccessible(true);
-    Object instance = constructor.newInstance();
+    // A class that takes a seed gets the first.
+    Object instance =
+        constructor.getParameterCount() == 0
+            ? constructor.newInstance()
+            : constructor.newInstance(1);
     for (Field field : AnnotationSupport.findAnnotatedFields(type, TempDir.class)) {
       field.setAccessible(true);
       field.set(instance, Files.createTempDirectory(temporary, field.getName()));

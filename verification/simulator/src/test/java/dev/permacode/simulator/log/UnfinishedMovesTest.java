@@ -14,7 +14,7 @@ class UnfinishedMovesTest {
   private static final Duration LONG_ENOUGH = Duration.ofSeconds(20);
 
   /** Returns at the moment when the voter has given up its log, and no roster names its new one. */
-  private static void moveHalfway(LogCluster cluster) {
+  static void moveHalfway(LogCluster cluster) {
     cluster.withhold(0);
     LogNode voter = Stories.followers(cluster).getFirst();
     voter.moveTo(ELSEWHERE, voter.seeds());

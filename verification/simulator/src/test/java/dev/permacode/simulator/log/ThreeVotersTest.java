@@ -1,0 +1,131 @@
+package dev.permacode.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.consensus.Consensus;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two faults at once stop three voters. */
+class ThreeVotersTest {
+  private static final Duration LONG_ENOUGH = Duration.ofSeconds(30);
+
+  private final List<Boolean> wentOn = new ArrayList<>();
+
+  /** Returns the one whose disk is gone. */
+  private static LogNode loseADiskAndRestartAnother(LogCluster cluster) {
+    List<LogNode> followers = Stories.followers(cluster);
+    followers.getFirst().wipe();
+    followers.getLast().losePower();
+    followers.getLast().start();
+    return followers.getFirst();
+  }
+
+  @Test
+  void aLostDiskAndARestartNeedNoOperator() throws Exception {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode lost = loseADiskAndRestartAnother(cluster);
+          lost.start();
+          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+          cluster.nodes.forEach(node -> node.log().ifPresent(log -> log.giveUp(lost.address())));
+          cluster.settle(3);
+        });
+
+    KnownIssue.expectFailure(
+        "move-and-restart-need-give-up", () -> assertThat(wentOn).containsOnly(true));
+  }
+
+  @Test
+  void norDoTheyOfFive() {
+    Stories.tell(
+        5,
+        0,
+        cluster -> {
+          loseADiskAndRestartAnother(cluster).start();
+          assertThat(cluster.tryToCommit(LONG_ENOUGH)).isTrue();
+        });
+  }
+
+  @Test
+  void norDoAMoveAndTheLeadersDeath() throws Exception {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          UnfinishedMovesTest.moveHalfway(cluster);
+          leader.losePower();
+          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+        });
+
+    KnownIssue.expectFailure(
+        "move-and-restart-need-give-up", () -> assertThat(wentOn).containsOnly(true));
+  }
+
+  @Test
+  void aSurvivorThatHasRestartedServesReads() throws Exception {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode survivor = cluster.leader();
+          cluster.nodes.forEach(LogNode::losePower);
+          survivor.start();
+          cluster.world.runFor(LONG_ENOUGH);
+          wentOn.add(survivor.is(Consensus::holdsCommitted));
+        });
+
+    KnownIssue.expectFailure(
+        "move-and-restart-need-give-up", () -> assertThat(wentOn).containsOnly(true));
+  }
+
+  /** Returns a voter that is down. */
+  private static LogNode hangTheLeadersDisk(LogCluster cluster) {
+    LogNode leader = cluster.leader();
+    SimProcess process = leader.process();
+    LogNode down = Stories.followers(cluster).getFirst();
+    down.losePower();
+    leader.drive.beforeOperation((_, _) -> process.join(new CompletableFuture<>()));
+    return down;
+  }
+
+  @Test
+  void commitsGoOnIfTheLeadersDiskHangsWhileAnotherIsDown() throws Exception {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          hangTheLeadersDisk(cluster);
+          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+        });
+
+    KnownIssue.expectFailure(
+        "hung-disk-and-a-dead-voter", () -> assertThat(wentOn).containsOnly(true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void theyDoOnceMostDisksWork(int voters) {
+    Stories.tell(
+        voters,
+        0,
+        cluster -> {
+          LogNode down = hangTheLeadersDisk(cluster);
+          cluster.tryToCommit(LONG_ENOUGH);
+          if (voters == 3) {
+            down.start();
+          }
+          assertThat(cluster.tryToCommit(LONG_ENOUGH)).isTrue();
+        });
+  }
+}

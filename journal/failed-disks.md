@@ -130,7 +130,7 @@ In simulated time, which doesn't depend on the machine, `FailedNodesTest` requir
 
 - A leader whose own disk hangs is the log's concern, not this one's.
 - A rescue copies to the two to four nodes beside the dead ones, from as few. Copying from many to many would be quicker for large shards.
-- Only `data/` is watched. A dead `catalog/` on another device shows in `status`, and moves nothing.
+- Only `data/` is watched. A dead `catalog/` on another device shows in `status`, and moves nothing: its replicas are sound, and its vote moves by `drain`, as that of any failed voter (`SignalsTest`).
 
 ## The rules for room, in full
 

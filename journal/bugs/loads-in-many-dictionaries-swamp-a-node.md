@@ -12,6 +12,9 @@ the open ones' pieces could take a quarter of the heap (`Loads`), and staging [w
 The first form let a dictionary have only one load while the room was taken. Another tester (a model) found that a paused writer then stopped its dictionary for a minute. Letting one more in every 3 s
 brought the first bug back: 139 of 512 committed. Now that is allowed only if the other dictionaries don't fill the room, or the loads inside lack their writers.
 
-**Test:** `EntranceTest` and `SlowNodesTest`. The tester's script depends on the machine's speed, so it was run by hand: 450 loads committed, 62 failed as unavailable, and no collection left the heap full. No test in the suite covers the limit on open loads.
+With that, 43 to 62 of the 512 still timed out while they waited to open, though the others were committing. A waiting load now has a place in line (`OpeningLine`), and its time is renewed
+when it moves up or an open load gets further. Heartbeats don't count, or loads that wait for each other would wait for ever. The line keeps later loads from taking its turn for as long as they come.
 
-**Cost:** Fewer than 1,024 loads may be open on small nodes. One that waits to open for longer than its `--timeout` fails with status 1.
+**Test:** [The script](../../verification/known-issues/cases/fixed/loads-in-many-dictionaries-swamp-a-node.sh), in which all 512 must commit; `OpenLoadsTest`, `EntranceTest` and `SlowNodesTest`.
+
+**Cost:** Fewer than 1,024 loads may be open on small nodes. A writer that dies in line holds its place for 10 s. A client of 0.5.0, or one past the 4,096 in line, takes room as it finds it, and waits only for its `--timeout`.

@@ -92,7 +92,7 @@ Seeds with several dictionaries had skipped the drills and the check of freed sp
 | `FailedNodesTest` | It heals first, and requires every node within one of its share, with no move left. |
 | `OddReplicaDrill` | It counts rounds apart before and after `prepare` returns, and excuses none. |
 | `FlippedBitDrill` | It flips bucket bits too, and skips its wait in a quarter of the runs. |
-| `SlowDisksTest` on seeds 1 to 20 | [Five fail](stragglers-are-misjudged.md). |
+| `SlowDisksTest` on seeds 1 to 20 | Five failed, until [a fix](stragglers-are-misjudged.md). |
 
 The plant "verify reads the cache" now falls to `RestartedScrubTest`. The sweep of bytes had stopped catching it, and why was not traced, so this is less strict.
 `OutgrownCacheTest` checks the run before its first search, which would otherwise leave it in the cache.
@@ -132,3 +132,15 @@ After that reading, with no second reader:
 
 - The plant "a filter's blocks are read unchecked" survived at 8f121637. `CachedPairsTest.flippedBitsInAFilterHideNoString` now repeats its unchanged round eight times, which catches it.
 - A message of several lines made seed 7's trace differ from its printed form. The trace now gives each event one line, and the test is unchanged.
+
+## The checks that were not approved
+
+These changes await a second reader.
+
+| Check | Now |
+|---|---|
+| `SlowDisksTest` | All of it runs on seeds 1 to 20, with its limits as they were. Its expected failure is deleted, since [the bug is fixed](stragglers-are-misjudged.md). Its set-up moved unchanged to `SlowHours`, and its plants run on seed 1 as before. |
+| The plant "verify reads the cache" | It is back on the sweep, and is caught at point 61. `ByteSweep` also harms the last bytes of each large file alone. By reading, only harm to a pack's directory alone shows that plant, since other checks read pages from the device. |
+| `StragglersTest` | A verdict names several nodes, so `contains` became `containsExactly`. The expected failure for two slow neighbours is an ordinary test. |
+| The script of loads in many dictionaries | It is back, with the same loads. It had allowed refusals, and now all 512 must commit. So it waits for up to 380 s, where it had 270. |
+| The script of small dictionaries | It goes on after `create` refuses for want of heap. Any other failure is a fault, and at least 20 must be accepted. |

@@ -23,6 +23,8 @@ and M and L run on behind a cut. Those two are a majority, and confirm loads. If
 The second needs the new id to be announced in a committed entry first. But a leader that finds an announcement goes on to the joint roster, in which F is no majority of the new voters, and that
 is the same wait again. What is left is a voter that holds both ids through the change, which voters of the third release would not count. It was not built.
 
-**Test.** `UnfinishedMovesTest`, of which `threeWaitForAnOperatorWhenTheLeaderDies` pins the limit.
+**Test.** `UnfinishedMovesTest`, of which `threeWaitForAnOperatorWhenTheLeaderDies` pins the limit. `ThreeVotersTest` has it as an expected failure, with two more of its kind.
+
+**Those two.** Of three voters, [one loses its disk and another restarts](no-fix-is-possible.md). And a voter that restarts and finds no majority serves no reads, since it can't tell that the others have not left its history behind.
 
 **Cost.** A field in the log's first page and in the answer to a survey.

@@ -1,6 +1,6 @@
 # Suspicions that have not been reproduced
 
-From independent testers and from those who wrote the fixes (all models). Each was read from the code, or seen once by hand. None has a test.
+From independent testers and from those who wrote the fixes (all models). Each was read from the code, or seen once by hand. None has a test that shows it.
 
 ## Losses and wrong answers
 
@@ -12,15 +12,11 @@ From independent testers and from those who wrote the fixes (all models). Each w
 
 - `create` counts only the nodes that are there. Hundreds of busy dictionaries, a smaller node that joins later or a drain can still fill a heap, and so can one shard's new strings from many hundreds of writers.
 - A caller at just over 8 KiB a second can slow loads on a small node. The gateway can't tell that a JSON caller has gone.
-- Under a user's quota, which does not show as free space, `status` may say that loads can commit.
-- A `chown` of an overlay's lower layer halted a cluster for no reason (seen once).
 - A reader that may not share its survey could read a whole upgraded dictionary at each `encode` that misses.
 - Voters keep about 80 bytes a version.
 - A first-release cluster with a moved voter waited for `give-up` after the upgrade (seen once, before [a fix](move-in-a-full-stop-needs-give-up.md) that may cover it).
-- `OtherCopies.has` can hold up repairs for 30 s on a paused holder.
-- If restored voters catch up from one that was not restored, the halt enters the newest log, and putting the folders back doesn't lift it (seen once).
-- After a restore of `catalog/` alone, with replicas moved since the backup, reads of surviving versions failed for about 30 s (seen once, on overloaded cores).
-- In a staging copy with one stale folder, the advice to `give-up` named the original's address (seen once).
+- After a restore of `catalog/` alone, with replicas moved since the backup, reads of surviving versions failed for about 30 s (seen once, on overloaded cores). In `AfterRestoresTest` they take under a second.
+- After frozen, full and dead disks, [a recovery took 56 s](../promises-checked.md#finds) (seen once). In 120 simulated rounds of those faults none took 3 s, and `MixedDiskFaultsTest` keeps 18 of them.
 - The claim of a refused job over a growing folder is not cleared by loading a copy with an id, and forgetting it blocks that job (seen once).
 - With one replica, `resume` can take about 20 s after a restore, and meanwhile advises restarts that are not needed.
 - Two killed nightly globs in a row may leave a claim that the next good night doesn't clear.
@@ -32,7 +28,6 @@ From independent testers and from those who wrote the fixes (all models). Each w
 From independent testers (models) and from reading. None has a script with a control.
 
 - A witness whose every round takes over 1.5 s may block `create` and `resume`.
-- Going back to 0.4.0, altering, and upgrading again may report a lost rule that is not lost.
 - A `create` that is retried into a restored catalog can exit with 1.
 - `forget` of a deleted partition that was its own `--out` records nothing, so a retry brings it back. A run at revision 1 into a new subfolder of a restated folder is accepted. Each was seen once.
 - On AWS, the later of two overlapping runs of `bitmap` or `export` may [lose its file](../s3.md) to the other's upload. Our readers refuse that file, and other programs would not.

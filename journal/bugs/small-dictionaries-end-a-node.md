@@ -9,6 +9,6 @@
 **Fix:** Once slabs take an eighth of its heap, a node merges even two small files (`MergePolicy.toThin`). That and a stricter `create` were not enough: loads added slabs faster than
 merges took them away, and a replaced file stays open for 5 s. So staging also waits, for up to 15 s, while such slabs take another eighth. `create` counts 5 KiB for each replica.
 
-**Test:** [The script](../../verification/known-issues/cases/fixed/small-dictionaries-end-a-node.sh), `ShardRoomTest` and `MergePolicyTest`. The script ends at the first refusal, so it was also run with `COUNT=23`, and all of those loads committed.
+**Test:** [The script](../../verification/known-issues/cases/fixed/small-dictionaries-end-a-node.sh), `ShardRoomTest` and `MergePolicyTest`. In the script, every load into every dictionary that `create` accepts must commit.
 
 **Cost:** `create` refuses sooner, and a crowded node writes more.

@@ -46,7 +46,7 @@ futile() { sed -n 's/.*Pause Full.*->\([0-9]*\)M(\([0-9]*\)M).*/\1 \2/p' gc.log 
 ended() { grep -iE 'OutOfMemory|out of memory' n.log; }
 "$JAVA_HOME/bin/java" -Xmx2g -XX:TieredStopAtLevel=1 -cp "$JAR" Loads.java $([[ -z ${CONTROL:-} ]] && echo 512 || echo 4) >outcomes.txt &
 client=$!
-while kill -0 $client 2>/dev/null && ! ended >/dev/null && ((SECONDS < 270)); do sleep 0.5; done
+while kill -0 $client 2>/dev/null && ! ended >/dev/null && ((SECONDS < 380)); do sleep 0.5; done
 sort outcomes.txt | uniq -c
 echo "$(futile) full collections left over 70% of the heap in use."
 ended && {
@@ -61,6 +61,6 @@ grep -qvx committed outcomes.txt && {
   echo "FAULT: loads failed"
   exit 1
 }
-((SECONDS < 270)) && wait $client && "$PC" list >/dev/null || exit 2
+((SECONDS < 380)) && wait $client && "$PC" list >/dev/null || exit 2
 (($(wc -l <outcomes.txt) == 512)) || exit 2
 echo "OK: every load committed"

@@ -144,3 +144,4 @@ These changes await a second reader.
 | `StragglersTest` | A verdict names several nodes, so `contains` became `containsExactly`. The expected failure for two slow neighbours is an ordinary test. |
 | The script of loads in many dictionaries | It is back, with the same loads. It had allowed refusals, and now all 512 must commit. So it waits for up to 380 s, where it had 270. |
 | The script of small dictionaries | It goes on after `create` refuses for want of heap. Any other failure is a fault, and at least 20 must be accepted. |
+| `FullNodesTest` keeps half a file's room free until the fourth node is added | The set-up was wrong, and failed on 3 seeds of 60, seed 2 among them. A holder with two files merged the smaller, on a simulated disk that gave no room back for deleted files. It was then full, and gave up its large file before the test was watching. Now 60 of 60 pass, with the same assertions, and its three plants are caught. |

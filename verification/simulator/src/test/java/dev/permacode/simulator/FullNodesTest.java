@@ -49,6 +49,7 @@ class FullNodesTest {
     final Cluster cluster;
     final List<Host> old;
     final List<Host> gaveUp = new ArrayList<>();
+    private boolean hasGrown;
 
     Stage(Simulation run) {
       this.run = run;
@@ -58,7 +59,23 @@ class FullNodesTest {
       loadMegabytes();
       cluster.world.runFor(Duration.ofSeconds(2));
       // Or they would rewrite the file as soon as shards had left it.
-      old.forEach(host -> host.drive().leaveRoomFor(host.drive().size(largest(host)) / 2));
+      old.forEach(this::keepHalfFree);
+    }
+
+    /** Until the node has been added. A merge of its smaller files must not fill the disk. */
+    private void keepHalfFree(Host host) {
+      Drive drive = host.drive();
+      long room = drive.size(largest(host)) / 2;
+      drive.leaveRoomFor(room);
+      cluster.observe(
+          new Observer() {
+            @Override
+            public void disk(SimProcess process, String operation, String file) {
+              if (!hasGrown && process.equals(host.process())) {
+                drive.leaveRoomFor(room);
+              }
+            }
+          });
     }
 
     private void loadMegabytes() {
@@ -91,6 +108,7 @@ class FullNodesTest {
     void addANode() {
       cluster.addHost();
       cluster.world.runFor(A_WHILE);
+      hasGrown = true;
     }
 
     /** Each file that is deleted then gives its room back. */

@@ -179,6 +179,21 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
+  void itDoesSoWhileTheEntryFromBeforeTheDropIsStillThere() {
+    standby.call(it -> it.resume(IDS, 2));
+    loadIntoTheRestore("cherry");
+    failToLoadIntoTheOriginal();
+    Map<String, byte[]> before = Map.copyOf(cluster.witness.files());
+    standby.call(it -> it.drop(IDS));
+    scene.world.runFor(Duration.ofSeconds(1));
+    cluster.witness.files().putAll(before);
+
+    call(it -> it.resume(IDS, 3));
+
+    assertThat(load(IDS, "fig")).isEqualTo(4);
+  }
+
+  @Test
   void aRestoreThatImportsTheLaterCodesStopsNothingUntilItsResume() {
     standby.call(it -> importPair(it, IDS, "banana", 2));
     assertThat(load(IDS, "cherry")).isEqualTo(3);

@@ -145,7 +145,7 @@ public final class Rivals {
           (file, entry) -> {
             for (Reached theirs : WitnessFiles.reachedIn(List.of(entry))) {
               DictionarySpec spec = byOrigin.get(theirs.origin());
-              if (spec != null && hasGoneItsOwnWay(theirs, spec.id())) {
+              if (spec != null && hasGoneItsOwnWay(theirs, spec.id()) && !isDroppedSince(theirs)) {
                 all.add(
                     new Rival(
                         spec, catalog.lineage(spec.id()), confirmed(spec.id()), file, theirs));
@@ -154,6 +154,17 @@ public final class Rivals {
           });
     }
     return all;
+  }
+
+  /** A drop is confirmed before the entry that it replaces is deleted. */
+  private boolean isDroppedSince(Reached theirs) {
+    return !theirs.isDropped()
+        && WitnessFiles.reachedIn(strangers.values()).stream()
+            .anyMatch(
+                it ->
+                    it.isDropped()
+                        && it.dictionary() == theirs.dictionary()
+                        && it.head().equals(theirs.head()));
   }
 
   private boolean hasGoneItsOwnWay(Reached theirs, long dictionary) {

@@ -12,7 +12,7 @@ The plan was a keyed digest, but the seed lies in the same files, so a key would
 An independent tester (a model) then found two gaps. Before the upgrade, the survey that `erase` makes of a dictionary of bytes stored such texts; it now leaves them out. And a backup's old manifests kept them, so the first run
 after the upgrade writes a backup with erasures afresh.
 
-**Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/erased-name-stays-in-the-catalog.sh). `StoredClusterTest` covers the upgrade.
+**Test:** `KnownIssuesTest.staysFixed` runs [its script](../../verification/known-issues/cases/fixed/erased-name-stays-in-the-catalog.sh). `StoredClusterTest` covers the upgrade, and `EarlierErasuresTest` the old backups.
 
 **Cost:** A reader of 0.5.0 sees no rival in a digest, and the same tester saw it take `USER_17` for a miss. It is now told that nothing was scanned, and so reads every string of such a dictionary before it believes a miss
 (`ErasedIdsTest.aReaderThatKnowsNoSealedSpellingsIsLeftToSurvey`).

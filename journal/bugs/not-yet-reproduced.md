@@ -36,7 +36,6 @@ From independent testers (models) and from reading. None has a script with a con
 
 ## Erasing, credentials and backups
 
-- A dictionary that has [lost an erasure](stopped-dictionary-decodes-erased-values.md) may still decode for a reader that found no leader in the last 4.5 s, or one of 0.5.0.
 - A worker doesn't know a node's `data/` or `catalog/` that lies under its root by itself, and is linked to from the node's folder.
 - An expired credential fails Flight's handshake, and so gets `UNAVAILABLE` (seen once).
 - On a file system with no hard links, two backups to one folder might both exit with 0.

@@ -12,3 +12,4 @@
 **Test:** `ErasedIdsTest.aBackupOfTheEarlierReleaseCanReadTheRulesAfterAnErasure`, and the one after it.
 
 **Cost:** Such a backup doesn't date its erasures. If one came after the upgrade, its restore needs `--erase-again`, and so the new command.
+Nor has it the [locked strays](alter-locks-out-no-decode-credentials.md), like every backup of format 4. Its restore finds the same codes, but refuses a `--no-decode` credential until an admin repeats `alter --as`, as the message says.

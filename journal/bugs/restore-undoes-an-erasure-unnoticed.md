@@ -11,6 +11,6 @@ Version numbers would not do, since a restore uses them again. Repeating the era
 
 An independent tester (a model) found two gaps. Erasures by 0.5.0 had no time, so `upgrade` now puts their number in its place. And a held restore's own erasure hid an earlier one of its original, so it now adds only 1.
 
-**Test:** `LostErasuresTest`.
+**Test:** `LostErasuresTest`, and `EarlierErasuresTest` for those of 0.5.0.
 
 **Cost:** It needs format 5. Only the last times are compared, so of two copies that have both taken loads and erased, the later hides the other.

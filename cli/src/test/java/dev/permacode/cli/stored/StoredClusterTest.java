@@ -22,9 +22,6 @@ import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.io.File;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,45 +33,14 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** If this fails, fix the product: users have such folders, and they must open forever. */
-final class StoredClusterTest {
-  private static final List<ServerSocket> OLD_PORTS = new ArrayList<>();
-
-  @TempDir Path folder;
-
-  /** The nodes must do without their old addresses, at which something never answers. */
-  @BeforeAll
-  static void takeTheOldPorts() throws IOException {
-    for (int node = 0; node < StoredCluster.NODES; node++) {
-      try {
-        OLD_PORTS.add(
-            new ServerSocket(
-                StoredCluster.FIRST_PORT + node, 50, InetAddress.getLoopbackAddress()));
-      } catch (BindException takenAlready) {
-        // That will do as well.
-      }
-    }
-  }
-
-  @AfterAll
-  static void freeTheOldPorts() throws IOException {
-    for (ServerSocket port : OLD_PORTS) {
-      port.close();
-    }
-  }
-
+final class StoredClusterTest extends StoredClusterBench {
   @ParameterizedTest
   @MethodSource("dev.permacode.cli.stored.StoredCluster#all")
   void itOpensAtNewAddressesAndGivesEveryAnswer(StoredCluster stored) throws Exception {
@@ -357,11 +323,6 @@ final class StoredClusterTest {
     }
   }
 
-  /** From 0.4.0 on a voter's folder shows that it is a copy, so the operator must vouch for it. */
-  private static boolean showsAsACopy(StoredCluster stored) {
-    return Stream.of("1", "2", "3").map(StoredCluster::ofFormat).noneMatch(stored::equals);
-  }
-
   /** The operator's word is a version, which adds and retires nothing. */
   private static void assertVersions(StoredCluster stored, Dictionary dictionary, Answers answers) {
     List<Version> versions = dictionary.versions();
@@ -371,32 +332,6 @@ final class StoredClusterTest {
             "kind", "timeMillis", "credential")
         .startsWith(answers.versions().toArray(Version[]::new));
     assertThat(versions.getLast().size()).isEqualTo(answers.versions().getLast().size());
-  }
-
-  /** A client that had seen another test's copy go on would refuse to resume this one. */
-  private Cli cliOf(TestCluster cluster) throws IOException {
-    return cluster.cli(folder).with("XDG_STATE_HOME", folder.resolve("state"));
-  }
-
-  private void start(StoredCluster stored, TestCluster cluster) throws Exception {
-    if (showsAsACopy(stored)) {
-      cluster.start().failed(1, "resume --nothing-lost");
-      cliOf(cluster).run("resume", "--nothing-lost").succeeded();
-    }
-    cluster.start().succeeded();
-  }
-
-  private void copyToFreePorts(StoredCluster stored, TestCluster cluster) throws IOException {
-    StoredCluster.copy(stored.cluster(), cluster.folder(), ".*");
-    Path settingsFile = cluster.folder().resolve("cluster.json");
-    ObjectNode settings = (ObjectNode) JsonMapper.shared().readTree(settingsFile);
-    ArrayNode ports = settings.putArray("ports");
-    int first = TestCluster.ports();
-    IntStream.range(first, first + StoredCluster.NODES).forEach(ports::add);
-    if (Files.exists(stored.outputs().resolve("witness"))) {
-      settings.withObject("node_options").put("--witness", folder.resolve("witness").toString());
-    }
-    JsonMapper.shared().writeValue(settingsFile, settings);
   }
 
   private static void readWhole(Dictionary dictionary, Answers answers, Version version) {

@@ -98,6 +98,7 @@ public record WitnessEntry(
       return head.version() >= other.head.version()
           && rule.number() >= other.rule.number()
           && renames >= other.renames
+          && erasedMillis >= other.erasedMillis
           && (isHeld || !other.isHeld || head.version() > other.head.version());
     }
   }

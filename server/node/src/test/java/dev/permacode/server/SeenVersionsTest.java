@@ -145,7 +145,8 @@ class SeenVersionsTest {
                   new int[0],
                   new int[0],
                   false,
-                  false));
+                  false,
+                  new NodeRequest.Pulse.Erasures(new long[0], false)));
           return heeded.isDone();
         });
 

@@ -19,6 +19,7 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskError;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -194,8 +195,8 @@ class ImportAndEraseTest {
     assertThat(wide.finish(client.start(_ -> old.decode(first)))).isCompletedExceptionally();
   }
 
-  @Test
-  void anErasureIsRefusedOnceEarlierOnesFillTheirShareOfTheHeap() {
+  /** Erases so many that they fill the nodes' share, and then one more. */
+  private static CompletableFuture<?> eraseOneMoreThanFit() {
     Scene small = new Scene(1, 3, 2, 3 << 20);
     Scene.Client client = small.new Client();
     Dictionary ids = client.open();
@@ -209,8 +210,19 @@ class ImportAndEraseTest {
 
     CompletableFuture<?> more =
         small.finish(client.start(_ -> ids.latest().erase(new Codes(new long[] {70_000}))));
-    assertThat(more.exceptionNow()).hasMessageContaining("more --memory");
     assertThat(client.call(_ -> ids.latest().erase(many)).version()).isEqualTo(2);
+    return more;
+  }
+
+  @Test
+  void anErasureIsRefusedOnceEarlierOnesFillTheirShareOfTheHeap() {
+    assertThat(eraseOneMoreThanFit().exceptionNow()).hasMessageContaining("more --memory");
+  }
+
+  @Test
+  void earlierErasuresLeaveRoomForMore() throws Exception {
+    CompletableFuture<?> more = eraseOneMoreThanFit();
+    KnownIssue.expectFailure("large-erasures-fill-the-heap", () -> assertThat(more).isCompleted());
   }
 
   @ParameterizedTest

@@ -67,6 +67,9 @@ final class Commands {
       case Command.Close close ->
           close.closures().stream().filter(it -> catalog.has(it.dictionary())).forEach(this::close);
       case Command.RuleLost lost -> noteLostRule(lost);
+      case Command.ErasureLost lost ->
+          state.closures.computeIfPresent(
+              lost.dictionary(), (_, it) -> it.withLostErasure(lost.erasedMillis()));
       case Command.Resume resume -> resume(resume);
       case Command.HoldLoads held -> holdLoads(held.hold());
       case Command.Erase erase -> erase(erase);
@@ -240,7 +243,9 @@ final class Commands {
           closure.dictionary(),
           closure,
           (old, now) ->
-              old.highestCode() > now.highestCode() ? old : now.withLostRule(old.lostRule()));
+              old.highestCode() > now.highestCode()
+                  ? old
+                  : now.withLostRule(old.lostRule()).withLostErasure(old.erasedMillis()));
     }
   }
 

@@ -7,6 +7,9 @@ import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
@@ -119,6 +122,7 @@ final class WitnessKeeper {
           round.run(
               held -> {
                 noteInCatalog(held.values());
+                noteLostErasures();
                 records = Optional.of(held);
                 dropsRecorded = drops;
                 noteTimeOfRound(office.scheduler.since(start));
@@ -144,6 +148,20 @@ final class WitnessKeeper {
     if (!newer.isEmpty() && catalog.mayUseFormat(5)) {
       office.propose(new Command.NoteWitnessed(newer));
     }
+  }
+
+  /** For a later leader that can't reach the witness. */
+  private void noteLostErasures() {
+    for (DictionarySpec spec : lackingErasures()) {
+      long newest = newestErasure(spec, false);
+      if (catalog.mayUseFormat(5) && newest > notedErasure(spec.id())) {
+        office.propose(new Command.ErasureLost(spec.id(), newest));
+      }
+    }
+  }
+
+  private long notedErasure(long dictionary) {
+    return catalog.closure(dictionary).map(Closure::erasedMillis).orElse(0L);
   }
 
   /** A check waits for the round that runs, and then for its own. */
@@ -307,6 +325,14 @@ final class WitnessKeeper {
     require(() -> standing.reach(records.orElse(Map.of()), now));
   }
 
+  /** The same for every dictionary. A witness that is in trouble is told once it is back. */
+  void requireRecordOfAllUnlessDown() {
+    List<Reached> now = standing.ofAll();
+    require(
+        () ->
+            standing.reach(records.orElse(Map.of()), now) || hangs() || !last.trouble().isEmpty());
+  }
+
   /** Returns once no drop of a dictionary that was open can be lost unnoticed. */
   void requireRecordOfDrops() {
     int drops = catalog.topology().dropped().size();
@@ -376,14 +402,36 @@ final class WitnessKeeper {
           .ofStrangers(office.consensus.identity(), witness.originOf(catalog))
           .forEach(each -> witnessed.addAll(each.reached()));
     }
-    return LostErasures.newest(spec, witnessed, catalog.topology().dropped());
+    return Math.max(
+        notedErasure(spec.id()),
+        LostErasures.newest(spec, witnessed, catalog.topology().dropped()));
   }
 
-  /** Whether it is stopped without one that the witness knows of. Reads go on if that is down. */
-  boolean lacksAnErasure(DictionarySpec spec) {
-    long id = spec.id();
-    await(() -> has(id, 0) || (isStopped(id) && hasVouched()));
-    return isStopped(id) && newestErasure(spec, false) > catalog.alteredRule(id).erasedMillis();
+  /** Whether it is stopped without one that is known of. It waits only for the first round. */
+  boolean lacksAnErasure(long dictionary) {
+    await(this::hasTried);
+    return lackingErasures().stream().anyMatch(it -> it.id() == dictionary);
+  }
+
+  private boolean hasTried() {
+    return isUnused() || last.request() > 0;
+  }
+
+  private List<DictionarySpec> lackingErasures() {
+    synchronized (catalog) {
+      return catalog.topology().layouts().stream()
+          .map(Layout::spec)
+          .filter(it -> isStopped(it.id()))
+          .filter(it -> newestErasure(it, false) > catalog.erasedMillis(it.id()))
+          .toList();
+    }
+  }
+
+  NodeRequest.Pulse.Erasures wordOnErasures() {
+    // First, so that a round which ends meanwhile is not taken to have found nothing.
+    boolean awaitsWitness = !hasTried();
+    return new NodeRequest.Pulse.Erasures(
+        lackingErasures().stream().mapToLong(DictionarySpec::id).toArray(), awaitsWitness);
   }
 
   /** By the last check. */

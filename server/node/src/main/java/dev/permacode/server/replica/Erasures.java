@@ -71,9 +71,9 @@ final class Erasures {
   }
 
   /** Before a decode: any value may be among those of an erasure that is yet to be fetched. */
-  void requireKnown(long namedByReader) {
-    if (namedByReader > known.version) {
-      fetchForReader(namedByReader);
+  void requireKnown(NodeRequest.Decode decode) {
+    if (decode.erasure() > known.version) {
+      fetchForReader(decode.erasure(), decode.erasureEra() == 0);
     }
     long version = heardOf.get();
     if (version > known.version) {
@@ -83,11 +83,15 @@ final class Erasures {
   }
 
   /** A reader's word holds up only its own reads. */
-  private void fetchForReader(long version) {
+  private void fetchForReader(long version, boolean isFromWitness) {
     try {
       fetching.run(() -> fetch(Math.max(version, known.version)));
     } catch (PermacodeException itWentWithLostHistory) {
       itWentWithLostHistory.rethrowUnless(Kind.NOT_FOUND);
+      if (isFromWitness) {
+        throw PermacodeException.unavailable(
+            "The catalog lacks the erasure of version " + version + ", which the witness has.");
+      }
     }
   }
 

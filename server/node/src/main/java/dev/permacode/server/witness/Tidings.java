@@ -8,8 +8,10 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,17 +25,32 @@ public final class Tidings {
   private final Scheduler scheduler;
   private volatile Deadline nextPulse;
   private volatile List<WitnessEntry> entries = List.of();
+  private volatile long[] lackingErasures = {};
 
-  Tidings(Scheduler scheduler) {
+  /** Ends with the first word of the leader or the witness. The node's disk may be an old one. */
+  private volatile Deadline firstWord;
+
+  Tidings(Scheduler scheduler, boolean hasWitness) {
     this.scheduler = scheduler;
     this.nextPulse = new Deadline(scheduler, Duration.ZERO);
+    this.firstWord = new Deadline(scheduler, hasWitness ? SILENCE : Duration.ZERO);
   }
 
   void notePulse(NodeRequest.Pulse pulse) {
+    if (pulse.erasures().awaitsWitness()) {
+      lackingErasures =
+          LongStream.concat(
+                  Arrays.stream(lackingErasures), Arrays.stream(pulse.erasures().lackedBy()))
+              .distinct()
+              .toArray();
+      return;
+    }
+    lackingErasures = pulse.erasures().lackedBy();
     nextPulse =
         new Deadline(
             scheduler, pulse.resting() ? NodeRequest.SamePulse.INTERVAL.plus(SILENCE) : SILENCE);
     entries = List.of();
+    firstWord = new Deadline(scheduler, Duration.ZERO);
   }
 
   /** Only voters know the name that their cluster has there. Others go by all entries. */
@@ -44,6 +61,7 @@ public final class Tidings {
           List.copyOf(
               (all.entries().isEmpty() ? files.readStrangers(all, Set.of()) : all.entries())
                   .values());
+      firstWord = new Deadline(scheduler, Duration.ZERO);
     }
   }
 
@@ -60,8 +78,22 @@ public final class Tidings {
         .anyMatch(it -> it.isDropped() || it.renames() > spec.formerNames().size());
   }
 
+  /** Refuses a decode that could show an erased value, or adds the erasure that it must heed. */
+  public NodeRequest.Decode admit(NodeRequest.Decode decode) {
+    if (!firstWord.passed()) {
+      throw PermacodeException.unavailable("It is starting, and has yet to hear of erasures.");
+    }
+    // Before the leader's list, which takes its place.
+    long erasure = lastErasure(decode.dictionary());
+    if (Arrays.stream(lackingErasures).anyMatch(it -> it == decode.dictionary())) {
+      throw PermacodeException.unavailable(
+          "The dictionary has lost an erasure, so decoding could show erased values. See 'permacode status'.");
+    }
+    return decode.knowingErasure(erasure);
+  }
+
   /** The version of the newest that they tell of, or 0. */
-  public long lastErasure(long dictionary) {
+  private long lastErasure(long dictionary) {
     return entries.stream()
         .flatMap(entry -> entry.dictionaries().stream())
         .filter(it -> it.dictionary() == dictionary)

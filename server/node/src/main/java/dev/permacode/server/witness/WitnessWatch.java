@@ -63,7 +63,7 @@ public final class WitnessWatch {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.consensus = consensus;
-    this.tidings = new Tidings(scheduler);
+    this.tidings = new Tidings(scheduler, !witness.isNone());
     this.standing = new Standing(catalog);
     this.expected = new Deadline(scheduler, Duration.ZERO);
   }

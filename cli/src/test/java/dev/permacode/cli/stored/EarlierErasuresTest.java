@@ -1,0 +1,82 @@
+package dev.permacode.cli.stored;
+
+import static dev.permacode.cli.stored.StoredCluster.filesNamed;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+
+/** What was erased at format level 4 stays so after the upgrade. */
+final class EarlierErasuresTest extends StoredClusterBench {
+  private static final String NAME = "Kunigunde_Oberholzer";
+
+  /** Leaves the backups "before" and "after". */
+  private Cli eraseAtLevelFour(TestCluster cluster) throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat("4-0.5.0");
+    copyToFreePorts(stored, cluster);
+    StoredCluster.copy(stored.outputs(), folder, ".*");
+    start(stored, cluster);
+    Cli cli = cliOf(cluster);
+    Files.write(folder.resolve("all.txt"), List.of("user_1", NAME + 7));
+    Files.write(folder.resolve("gone.txt"), List.of(NAME + 7));
+    cli.run("create", "d", "--shards", 1).succeeded();
+    cli.run("load", "d", "all.txt").succeeded();
+    cli.run("backup", "d", "--to", "before").succeeded();
+    cli.run("erase", "d", "gone.txt", "--confirm", "d").succeeded();
+    cli.run("backup", "d", "--to", "after").succeeded();
+    return cli;
+  }
+
+  @Test
+  void anotherClusterKnowsOfThemAsSoonAsTheUpgradeReturns() throws Exception {
+    Path witness = Files.createDirectory(folder.resolve("witness"));
+    try (TestCluster other = TestCluster.of(1, "--witness", witness);
+        TestCluster cluster = new TestCluster()) {
+      eraseAtLevelFour(cluster).run("upgrade").succeeded();
+      cluster.signal("KILL", 0, 1, 2);
+
+      Cli cli = cliOf(other);
+      cli.run("restore", "d", "--from", "before", "--replicas", 1).failed(1, "--erase-again");
+      cli.run("restore", "d", "--from", "after", "--replicas", 1).succeeded();
+    }
+  }
+
+  @Test
+  void theUpgradeNeedsNoWitnessAndOldBackupsAreJudgedAndRewritten() throws Exception {
+    try (TestCluster cluster = new TestCluster()) {
+      Cli cli = eraseAtLevelFour(cluster);
+      Files.move(folder.resolve("witness"), folder.resolve("away"));
+      Files.createFile(folder.resolve("witness"));
+      cli.run("upgrade").succeeded();
+      Files.delete(folder.resolve("witness"));
+      Files.move(folder.resolve("away"), folder.resolve("witness"));
+
+      StoredCluster.copy(folder.resolve("after"), folder.resolve("rewritten"), ".*");
+      assertThat(filesWithTheName("rewritten")).isNotEmpty();
+      cli.run("backup", "d", "--to", "rewritten").succeeded();
+      assertThat(filesWithTheName("rewritten")).isEmpty();
+
+      cli.run("drop", "d", "--confirm", "d").succeeded();
+      cli.run("restore", "d", "--from", "before").failed(1, "--erase-again");
+      cli.run("restore", "d", "--from", "after").succeeded();
+    }
+  }
+
+  private List<Path> filesWithTheName(String backup) throws Exception {
+    List<Path> found = new ArrayList<>();
+    for (Path file : filesNamed(folder.resolve(backup), ".*")) {
+      String text = Files.readString(file, ISO_8859_1).toLowerCase(Locale.ROOT);
+      if (text.contains(NAME.toLowerCase(Locale.ROOT))) {
+        found.add(file);
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,177 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
+import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.PackedCodes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.SimWitness.Health;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No reader gets an erased value from a dictionary that is known to have lost the erasure. */
+class StoppedDecodesTest extends OperatedCluster {
+  private static final Codes ANN = new Codes(new long[] {1});
+  private static final Codes BOB = new Codes(new long[] {2});
+
+  private final Scene.Client reader = scene.new Client();
+  private final Snapshot pinned;
+  private final ShardMap shardMap;
+  private final Head head;
+  private final List<Drive.Image> old;
+
+  StoppedDecodesTest() {
+    super(new Scene(1, 3, 3, 1, 1 << 30, true));
+    load(IDS, "ann");
+    load(IDS, "bob");
+    pinned = reader.call(it -> it.dictionary(IDS).at(2));
+    shardMap = reader.call(it -> new ShardMap(it.context(), it.dictionary(IDS).topology()));
+    CatalogRequest.Latest latest = new CatalogRequest.Latest(shardMap.spec.id(), false, 0, "");
+    head = reader.call(it -> it.context().ask(latest)).lineage().head();
+    scene.world.runFor(A_WHILE);
+    old = scene.copyDisks();
+  }
+
+  private void loseAnErasure() {
+    erase("ann");
+    restore(old);
+  }
+
+  private static Strings decode(Permacode client, Codes codes) {
+    return client.dictionary(IDS).at(2).decode(codes);
+  }
+
+  /** As 0.5.0 does, which knows nothing of erasures. */
+  private List<CompletableFuture<?>> askEveryNodeForAnn() {
+    NodeRequest.Decode decode =
+        new NodeRequest.Decode(
+            shardMap.spec.id(), head, new int[1], new int[] {1}, PackedCodes.pack(ANN.array()));
+    return IntStream.range(0, 3)
+        .<CompletableFuture<?>>mapToObj(
+            node -> reader.start(_ -> shardMap.call(node, decode).await(A_WHILE)))
+        .toList();
+  }
+
+  private void assertAllFail(List<CompletableFuture<?>> reads) {
+    assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it)).isCompletedExceptionally());
+  }
+
+  @Test
+  void theNodesRefuseAReaderThatDoesNotAskUntilTheResume() {
+    loseAnErasure();
+    assertAllFail(askEveryNodeForAnn());
+
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
+    scene.world.runFor(A_WHILE);
+    assertThat(askEveryNodeForAnn()).allSatisfy(it -> assertThat(scene.finish(it)).isCompleted());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 100", "true, 0", "true, 100"})
+  void theyDoSoFromTheirStart(boolean areCopies, int millisToTheWitness) {
+    erase("ann");
+    cluster.witness.slowDown(Duration.ofMillis(millisToTheWitness));
+    for (int node = 0; node < old.size(); node++) {
+      scene.host(node).stopWith(areCopies ? old.get(node).copied() : old.get(node));
+    }
+    cluster.hosts().forEach(Host::startIfDown);
+
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      reads.addAll(askEveryNodeForAnn());
+      scene.world.runFor(Duration.ofMillis(20));
+    }
+
+    assertAllFail(reads);
+  }
+
+  @Test
+  void theRefusalOutlastsTheLeaderAndTheWitness() {
+    loseAnErasure();
+    cluster.witness.setHealth(Health.FAILING);
+    scene.host(0).losePower();
+    scene.host(1).losePower();
+
+    assertAllFail(List.of(reader.start(_ -> pinned.decode(ANN))));
+  }
+
+  @Test
+  void andARestartWhileTheWitnessIsDown() {
+    loseAnErasure();
+    cluster.witness.setHealth(Health.FAILING);
+    restore(scene.copyDisks());
+
+    assertThat(failure(Kind.HALTED, it -> decode(it, ANN))).contains("--erase-again");
+    assertAllFail(askEveryNodeForAnn());
+  }
+
+  @Test
+  void aResumeWithoutTheWitnessStillNeedsTheWord() {
+    loseAnErasure();
+    cluster.witness.files().clear();
+    restore(scene.copyDisks());
+
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
+  }
+
+  /** Exports, Spark and the gateway read through one. */
+  @Test
+  void aDecoderIsRefusedToo() {
+    loseAnErasure();
+    failure(Kind.HALTED, it -> it.dictionary(IDS).at(2).decoder().decode(ANN).next());
+  }
+
+  @Test
+  void decodesAreBackWithTheNewestFolders() {
+    erase("ann");
+    List<Drive.Image> newest = scene.copyDisks();
+    restore(old);
+    restore(newest);
+
+    assertThat(call(it -> decode(it, ANN)).isNull(0)).isTrue();
+    assertThat(call(it -> decode(it, BOB)).text(0)).isEqualTo("bob");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "HANGING", "UNMOUNTED"})
+  void aWitnessInTroubleHoldsUpNoOtherDecode(Health trouble) {
+    load(IDS, "cy");
+    restore(old);
+    cluster.witness.setHealth(trouble);
+    restore(scene.copyDisks());
+
+    for (int i = 0; i < 10; i++) {
+      long start = scene.world.nanos();
+      assertThat(call(it -> decode(it, BOB)).text(0)).isEqualTo("bob");
+      assertThat(scene.since(start)).isLessThan(Duration.ofSeconds(1));
+      scene.world.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
+  void aValueThatWasNeverErasedStillDecodes() throws Exception {
+    loseAnErasure();
+    CompletableFuture<Strings> bob = scene.finish(reader.start(_ -> pinned.decode(BOB)));
+
+    KnownIssue.expectFailure(
+        "lost-erasure-stops-pinned-decodes", () -> assertThat(bob).isCompleted());
+  }
+}

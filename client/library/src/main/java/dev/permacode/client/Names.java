@@ -45,7 +45,7 @@ final class Names {
       told =
           context
               .catalog()
-              .call(
+              .callThroughPauses(
                   new CatalogRequest.Describe(name, revision + 1),
                   Collections.min(List.of(patience, context.options().timeout())));
     } catch (PermacodeException failure) {

@@ -69,7 +69,7 @@ public final class LastErasure {
           shardMap
               .context
               .catalog()
-              .call(
+              .callThroughPauses(
                   new CatalogRequest.Locate(shardMap.spec.id(), new long[0], known.version + 1),
                   Collections.min(List.of(patience, shardMap.context.options().timeout())));
     } catch (PermacodeException noLeader) {

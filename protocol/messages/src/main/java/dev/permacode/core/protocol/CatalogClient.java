@@ -78,9 +78,22 @@ public final class CatalogClient {
 
   /** Throws what the catalog answers, or {@code UNAVAILABLE} when the time is up. */
   public <R extends Reply> R call(CatalogRequest<R> request, Duration timeout) {
+    return call(request, timeout, Scheduler.FOREVER);
+  }
+
+  /**
+   * For a caller that takes silence to mean that there is no leader. Time in which this process
+   * stood still does not count, since nobody was asked in it.
+   */
+  public <R extends Reply> R callThroughPauses(CatalogRequest<R> request, Duration patience) {
+    return call(request, patience, ASK_OTHERS_AFTER);
+  }
+
+  private <R extends Reply> R call(
+      CatalogRequest<R> request, Duration timeout, Duration longestStep) {
     Search<R> search = search(request);
     try {
-      return search.await(timeout);
+      return search.await(timeout, longestStep);
     } finally {
       search.cancel();
     }
@@ -153,7 +166,12 @@ public final class CatalogClient {
 
     /** As {@link CatalogClient#call}. After a failure it may be called again, and carries on. */
     public R await(Duration timeout) {
-      Deadline deadline = new Deadline(scheduler, timeout);
+      return await(timeout, Scheduler.FOREVER);
+    }
+
+    private R await(Duration timeout, Duration longestStep) {
+      Duration waited = Duration.ZERO;
+      long lastStepNanos = scheduler.nanoTime();
       while (true) {
         CompletableFuture<Boolean> news = answered.next();
         for (Address address : new ArrayList<>(asking.keySet())) {
@@ -168,17 +186,21 @@ public final class CatalogClient {
           cancel();
           return passedBack;
         }
+        long now = scheduler.nanoTime();
+        waited = waited.plusNanos(Math.min(now - lastStepNanos, longestStep.toNanos()));
+        lastStepNanos = now;
+        boolean isTimeUp = waited.compareTo(timeout) >= 0;
         // One node with a bad credential, or of another release, is only a node that is down.
         PermacodeException denied = denial;
         if (denied != null
             && !letIn
-            && (deadline.passed() || refusedAtNanos.keySet().containsAll(addresses))) {
+            && (isTimeUp || refusedAtNanos.keySet().containsAll(addresses))) {
           denial = null;
           throw denied;
         } else if (tooNewFor.containsKey(lastNamedFirst)) {
           // The other nodes understand the request, but send it on to one that does not.
           throw tooNewFor.get(lastNamedFirst);
-        } else if (deadline.passed()) {
+        } else if (isTimeUp) {
           throw PermacodeException.unavailable(
               "The cluster's catalog can't be reached at " + addresses + ". " + reason);
         }

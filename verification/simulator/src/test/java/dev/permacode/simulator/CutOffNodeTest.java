@@ -2,12 +2,14 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +65,35 @@ class CutOffNodeTest extends OperatedCluster {
 
     KnownIssue.expectFailure(
         "node-that-hears-nothing", () -> assertThat(first).isCompletedExceptionally());
+  }
+
+  @Test
+  void itHeedsTheWitnessAtOnce() throws Exception {
+    Host follower = scene.host(1);
+    for (Host other : List.of(scene.host(0), scene.host(2))) {
+      cluster.network.cut(follower.name(), other.name());
+      cluster.network.cut(other.name(), follower.name());
+    }
+    run(it -> it.rename(IDS, "old"));
+    for (String client : Cluster.CLIENT_HOSTS) {
+      List.of(0, 2).forEach(other -> cluster.network.cut(client, scene.host(other).name()));
+    }
+    CompletableFuture<?> opened =
+        scene.finish(scene.new Client(follower.address()).start(it -> it.dictionary(IDS)));
+
+    KnownIssue.expectFailure(
+        "node-that-hears-nothing", () -> assertThat(opened).isCompletedExceptionally());
+  }
+
+  @Test
+  void itTellsAReaderThatHasTheDictionaryOpen() throws Exception {
+    Scene.Client reader = scene.new Client(stale.address());
+    Dictionary ids = reader.open();
+    swapNamesBehindTheCut();
+    CompletableFuture<?> pinned = scene.finish(reader.start(_ -> ids.fixedAnew().at(1)));
+
+    KnownIssue.expectFailure(
+        "node-that-hears-nothing", () -> assertThat(pinned).isCompletedExceptionally());
   }
 
   @Test

@@ -9,9 +9,12 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Pem;
 import dev.permacode.core.security.Role;
+import dev.permacode.core.values.Rule;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +86,48 @@ class SecurityTest {
       owner
           .run("drain", Address.parseList(cluster.address()).getFirst(), NO_HURRY)
           .failed(1, refusal);
+    }
+  }
+
+  @Test
+  void aRuleWithNoLockedStraysIsAlteredWithoutDecodingAndMendedByAnAdmin() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1, "--tls")) {
+      Cli admin = as(cluster, "admin");
+      Path keys = cluster.folder().resolve("credentials");
+      admin
+          .run("credential", "issue", "blind", "--role", "admin", "--no-decode", "--dir", keys)
+          .succeeded();
+      Cli blind = as(cluster, "blind");
+      admin.run("create", "d", "--replicas", 1, "--shards", 1, "--as", "bytes").succeeded();
+      Path stray = Files.writeString(folder.resolve("stray.txt"), "+42\n");
+      admin.run("load", "d", stray).succeeded();
+      admin.run("load", "d", Files.writeString(folder.resolve("ids.txt"), "7\n8\n")).succeeded();
+      admin.run("alter", "d", "--as", "integer").succeeded();
+      unlockStrays(cluster);
+      List<Object> load =
+          List.of("load", "d", Files.writeString(folder.resolve("id.txt"), "42\n"), "--out", "-");
+
+      blind.run("alter", "d", "--max-new", 5000).succeeded();
+
+      blind.run(load).failed(1, "--no-decode", "repeat its 'alter --as'");
+      assertThat(admin.run(load).succeeded().out()).isEqualTo("1\n");
+      admin.run("alter", "d", "--as", "integer").succeeded();
+      assertThat(blind.run(load).succeeded().out()).isEqualTo("1\n");
+    }
+  }
+
+  /** Leaves the rule as 0.5.0's alter does, or a restore of its backup. */
+  private static void unlockStrays(TestCluster cluster) throws Exception {
+    ClientOptions options =
+        ClientOptions.defaults().withCredential(Credential.read(credential(cluster, "admin")));
+    try (Permacode client = Permacode.connect(Address.parseList(cluster.address()), options)) {
+      long id = client.dictionary("d").id();
+      RuleState now = client.context().ask(new CatalogRequest.Latest(id, false, 0, "")).values();
+      long next = now.revision() + 1;
+      Rule unlocked = now.rule().withLockedStrays(List.of()).withId(next);
+      client
+          .context()
+          .ask(new CatalogRequest.Alter(id, Optional.empty(), unlocked, now.revision(), next));
     }
   }
 

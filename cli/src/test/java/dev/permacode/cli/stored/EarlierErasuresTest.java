@@ -4,6 +4,9 @@ import static dev.permacode.cli.stored.StoredCluster.filesNamed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.BackupManifest;
+import dev.permacode.records.Frame;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** What was erased at format level 4 stays so after the upgrade. */
 final class EarlierErasuresTest extends StoredClusterBench {
   private static final String NAME = "Kunigunde_Oberholzer";
+  private static final String FIRST_MANIFEST = "00000001.manifest";
 
   /** Leaves the backups "before" and "after". */
   private Cli eraseAtLevelFour(TestCluster cluster) throws Exception {
@@ -63,10 +67,39 @@ final class EarlierErasuresTest extends StoredClusterBench {
       cli.run("backup", "d", "--to", "rewritten").succeeded();
       assertThat(filesWithTheName("rewritten")).isEmpty();
 
+      backUpAcrossTheUpgrade(cli, "mixed");
+      assertThat(filesWithTheName("mixed")).isNotEmpty();
+      cli.run("backup", "d", "--to", "mixed").succeeded();
+      assertThat(filesWithTheName("mixed")).isEmpty();
+
       cli.run("drop", "d", "--confirm", "d").succeeded();
       cli.run("restore", "d", "--from", "before").failed(1, "--erase-again");
       cli.run("restore", "d", "--from", "after").succeeded();
     }
+  }
+
+  /**
+   * Leaves what a run does that read the rules before the upgrade, and whose workers began after.
+   */
+  private void backUpAcrossTheUpgrade(Cli cli, String backup) throws Exception {
+    cli.run("backup", "d", "--to", backup).succeeded();
+    Path file = folder.resolve(backup).resolve(FIRST_MANIFEST);
+    BackupManifest now = read(file);
+    BackupManifest mixed =
+        new BackupManifest(
+            now.spec(),
+            read(folder.resolve("after").resolve(FIRST_MANIFEST)).rules(),
+            now.head(),
+            now.versions(),
+            now.shardDigests(),
+            now.parts(),
+            now.partsDigest(),
+            now.firstRun());
+    Files.write(file, Frame.encode(BackupManifest.class, mixed, FormatLevel.newest()));
+  }
+
+  private static BackupManifest read(Path manifest) throws Exception {
+    return Frame.decode(BackupManifest.class, Files.readAllBytes(manifest), "It");
   }
 
   private List<Path> filesWithTheName(String backup) throws Exception {

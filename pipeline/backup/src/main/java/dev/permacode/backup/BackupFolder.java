@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,9 +66,13 @@ final class BackupFolder {
     try {
       return work.call();
     } catch (IOException e) {
+      String advice =
+          e instanceof NoSuchFileException
+              ? " If another backup has just rewritten it, run this again."
+              : "";
       throw new PermacodeException(
           Kind.UNAVAILABLE,
-          "Can't use the backup %s: %s.".formatted(folder, FileErrors.reason(e)),
+          "Can't use the backup %s: %s.%s".formatted(folder, FileErrors.reason(e), advice),
           e);
     }
   }

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.values.Spellings;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.ErasedPlaces;
@@ -99,13 +100,23 @@ public final class BackupRun {
     return Summary.of(spec, head, strings, bytes);
   }
 
-  /** Format 4, whose blocks have no keys, left prefixes and domains in its manifests. */
+  /** Format 4 left prefixes and domains in its manifests. */
   private boolean mayQuoteErasedValues(BackupManifest last) {
-    if (shardMap.topology().level() < 5 || hasKeys(last)) {
+    // The level is asked after this run's rules, which may already be those of format 5.
+    if (!mayBeOfFormatFour(last)
+        || context.ask(new CatalogRequest.Describe("", Long.MAX_VALUE, spec.id())).level() < 5) {
       return false;
     }
     BackupManifest first = folder.manifest(last.firstRun());
-    return !hasKeys(first) && folder.versionsOf(first).anyMatch(it -> it.erased().isPresent());
+    return mayBeOfFormatFour(first)
+        && folder.versionsOf(first).anyMatch(it -> it.erased().isPresent());
+  }
+
+  /** Its blocks have no keys, unless the cluster was upgraded while it ran. */
+  private static boolean mayBeOfFormatFour(BackupManifest run) {
+    return !hasKeys(run)
+        || !Arrays.equals(
+            run.rules().frame(), run.rules().withSpellings(Spellings::sealed).frame());
   }
 
   private static boolean hasKeys(BackupManifest run) {

@@ -107,6 +107,19 @@ class BackupFolderTest extends ScriptedCluster {
   }
 
   @Test
+  void aCheckWhoseFilesARewriteHasDeletedSaysToRunItAgain() {
+    load(IDS, "apple");
+    call(this::backUp);
+    Backup opened = Backup.open(folder, OptionalLong.empty());
+    call(BackupFolderTest::eraseTheFirst);
+    call(this::backUp);
+
+    assertThat(
+            failure(Kind.UNAVAILABLE, it -> opened.check(it.context().scheduler(), Watcher.NONE)))
+        .contains("run this again");
+  }
+
+  @Test
   void replacedRunsGoForGoodAndOnlyOnceTheirReplacementIsDurable() {
     load(IDS, "apple");
     call(this::backUp);

@@ -222,7 +222,7 @@ public final class Snapshot {
    * index after the last that it left out as erased, or 0.
    */
   long readFrom(long first, BiConsumer<Codes, Strings> batches) {
-    Decoder decoder = decoder();
+    Decoder decoder = new Snapshot(shardMap, lookups.forRule(), lineage, state, own).decoder();
     AtomicLong endOfErased = new AtomicLong();
     shardMap
         .context

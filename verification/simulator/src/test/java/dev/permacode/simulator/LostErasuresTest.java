@@ -10,6 +10,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.Frame;
 import dev.permacode.simulator.cluster.Cluster;
@@ -141,6 +142,39 @@ class LostErasuresTest extends OperatedCluster {
     }
 
     assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it)).isCompletedExceptionally());
+  }
+
+  @Test
+  void aLostAlterCanBeRepeatedWhileAnErasureIsLostToo() {
+    run(it -> it.dictionary(IDS).alter(ValueKind.BYTES));
+    load(IDS, "+42");
+    load(IDS, "7");
+    List<Drive.Image> old = scene.copyDisks();
+    run(it -> it.dictionary(IDS).alter(ValueKind.INTEGER));
+    erase("7");
+    restore(old);
+
+    run(it -> it.dictionary(IDS).alter(ValueKind.INTEGER));
+
+    failure(Kind.HALTED, LostErasuresTest::decodeAnn);
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(4), false));
+    assertThat(load(IDS, "42")).isEqualTo(3);
+  }
+
+  @Test
+  void encodesGoOnThoughTheyMustReadAnIdInASpellingOfItsOwn() {
+    run(it -> it.dictionary(IDS).alter(ValueKind.BYTES));
+    load(IDS, "+42");
+    load(IDS, "7");
+    run(it -> it.dictionary(IDS).alter(ValueKind.INTEGER));
+    long version = call(it -> it.dictionary(IDS).latest().version());
+    List<Drive.Image> old = scene.copyDisks();
+    erase("7");
+    restore(old);
+
+    Codes codes = call(it -> it.dictionary(IDS).at(version).encode(Strings.of(List.of("42"))));
+
+    assertThat(codes.array()).containsExactly(3);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A dictionary's newest erasure, which every decode names. A node that has missed it can't know so
@@ -43,25 +44,36 @@ public final class LastErasure {
     this.word = new Word(Erasure.NONE, scheduler.nanoTime() - TRUSTED_FOR.toNanos(), true);
   }
 
-  Erasure get() {
+  Erasure get(boolean isForRule) {
     long now = scheduler.nanoTime();
-    return isFreshAt(now) ? word.erasure : asking.call(() -> renewFor(now));
+    return isFreshAt(now) ? word.erasure : asking.call(() -> renewFor(now, isForRule));
   }
 
   private boolean isFreshAt(long nanos) {
     return nanos - word.askedAtNanos < TRUSTED_FOR.toNanos();
   }
 
-  private Erasure renewFor(long nanos) {
+  private Erasure renewFor(long nanos, boolean isForRule) {
     if (!isFreshAt(nanos)) {
       Word last = word;
-      word = ask(last.erasure, last.isLeaders ? TO_FIND_A_LEADER : TO_ASK_EVERY_VOTER);
+      Optional<Word> told =
+          ask(last.erasure, last.isLeaders ? TO_FIND_A_LEADER : TO_ASK_EVERY_VOTER);
+      if (told.isEmpty() && !isForRule) {
+        throw new PermacodeException(
+            Kind.HALTED,
+            "'%s' has lost an erasure, so decoding could show erased values. Put the newest folders back, or resume it with --erase-again and repeat the erasure. See 'permacode status'."
+                .formatted(shardMap.spec.name()));
+      }
+      word = told.orElse(last);
     }
     return word.erasure;
   }
 
-  /** Any voter tells of a later erasure, and only the leader that there is none. */
-  private Word ask(Erasure known, Duration patience) {
+  /**
+   * Any voter tells of a later erasure, and only the leader that there is none. Empty if one is
+   * lost.
+   */
+  private Optional<Word> ask(Erasure known, Duration patience) {
     long start = scheduler.nanoTime();
     Reply.Located told;
     try {
@@ -76,15 +88,14 @@ public final class LastErasure {
       if (noLeader.kind() != Kind.HALTED) {
         noLeader.rethrowUnless(Kind.UNAVAILABLE);
       }
-      return new Word(known, start, false);
+      return Optional.of(new Word(known, start, false));
     }
     if (told.lacksAnErasure()) {
-      throw new PermacodeException(
-          Kind.HALTED,
-          "'%s' has lost an erasure, so decoding could show erased values. Put the newest folders back, or resume it with --erase-again and repeat the erasure. See 'permacode status'."
-              .formatted(shardMap.spec.name()));
+      return Optional.empty();
     }
     Erasure newest = new Erasure(told.lastErasure(), told.erasureEra());
-    return newest.version > known.version ? ask(newest, patience) : new Word(newest, start, true);
+    return newest.version > known.version
+        ? ask(newest, patience)
+        : Optional.of(new Word(newest, start, true));
   }
 }

@@ -34,6 +34,7 @@ public final class Lookups {
   private final CodeMap codeMap;
   private final ImportedCodes imported;
   private final LastErasure lastErasure;
+  private final boolean isForRule;
 
   /** From the last answer, so that the next one's list need not grow. */
   private volatile int usualStringBytes;
@@ -44,6 +45,21 @@ public final class Lookups {
     this.lastErasure = new LastErasure(shardMap);
     this.codeMap = new CodeMap(shardMap, pages);
     this.imported = new ImportedCodes(shardMap, router, codeMap);
+    this.isForRule = false;
+  }
+
+  private Lookups(Lookups shared) {
+    this.shardMap = shared.shardMap;
+    this.router = shared.router;
+    this.lastErasure = shared.lastErasure;
+    this.codeMap = shared.codeMap;
+    this.imported = shared.imported;
+    this.isForRule = true;
+  }
+
+  /** Its strings must not be handed to the caller. See {@link NodeRequest.Decode}. */
+  public Lookups forRule() {
+    return new Lookups(this);
   }
 
   /**
@@ -216,7 +232,8 @@ public final class Lookups {
     Strings found =
         new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
     int[] indexOfRank = new int[ranks];
-    LastErasure.Erasure erasure = ranks == 0 ? LastErasure.Erasure.NONE : lastErasure.get();
+    LastErasure.Erasure erasure =
+        ranks == 0 ? LastErasure.Erasure.NONE : lastErasure.get(isForRule);
     router.deliver(
         codeMap.stretches(version, distinct, ranks),
         some -> {
@@ -355,7 +372,14 @@ public final class Lookups {
     byte[] codes = PackedCodes.pack(Stretch.members(stretches, distinct));
     return new Router.Shipment<>(
         new NodeRequest.Decode(
-            shardMap.spec.id(), version, shards, counts, codes, erasure.version(), erasure.era()),
+            shardMap.spec.id(),
+            version,
+            shards,
+            counts,
+            codes,
+            erasure.version(),
+            erasure.era(),
+            isForRule),
         (blocks, route) -> {
           int first = found.count();
           blocks.forEach(block -> PackedBlock.unpack(block, found));

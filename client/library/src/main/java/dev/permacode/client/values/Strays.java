@@ -48,7 +48,7 @@ final class Strays {
   private void decode(Rule rule) {
     // A restore of an earlier version keeps the newest rule, and may have retired its strays.
     long[] codes = lookups.inUse(version, rule.strays());
-    Strings texts = lookups.decode(version, codes, Long.MAX_VALUE).orElseThrow();
+    Strings texts = lookups.forRule().decode(version, codes, Long.MAX_VALUE).orElseThrow();
     for (int row = 0; row < texts.count(); row++) {
       if (!texts.isNull(row)) {
         byId.put(ValueReader.idOf(rule.kind(), texts, row), Cells.of(texts, row));

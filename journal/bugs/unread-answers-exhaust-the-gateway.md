@@ -12,7 +12,7 @@
 - **Cost:** The status follows the last batch by a thread's wake-up. A caller that reads after its answer was dropped gets `CANCELLED`.
 - **Long answers:** One of over 4 MiB keeps its turn, since its call still holds its rows, so `--calls` of those stopped every other call. Each holds megabytes in gRPC that can't be taken
   back, and to drop them sooner would fail the callers that came first. Now a spare turn opens for the others. A caller that is silent in that one for a quarter of `--timeout`, while
-  others wait, loses its call, so no number of unread answers keeps it. Each such drop renews the patience of those who wait, or they would time out behind a burst of such callers. So a call may wait a quarter of `--timeout` for each.
+  others wait, loses its call, so no number of unread answers keeps it. Each such drop renews the patience of those who wait behind it, or they would time out behind a burst of such callers. So a call may wait a quarter of `--timeout` for each.
   Tests: `longAnswersThatAreNotReadYetStopNoOtherCall`, `anUnreadAnswerDoesNotKeepTheSpareTurn`, `aCallDoesNotTimeOutBehindCallersThatDoNotRead`.
 - **Weighed, and not built:** writing a stalled answer ahead, into the room or to disk. It would still hold 4 MiB and a batch in gRPC, the room takes only a few more of those, and a
   `decode` could fill the disk.

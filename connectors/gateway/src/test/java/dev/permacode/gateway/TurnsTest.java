@@ -33,6 +33,27 @@ final class TurnsTest {
   }
 
   @Test
+  void silentCallersWhoComeLaterDoNotProlongAWait() throws Exception {
+    Duration patience = Duration.ofMillis(500);
+    Turns turns = new Turns(CallBudget.of(1 << 30, 1), 10, patience);
+    turns.enterToLoad().beginLoad("stuck", 0);
+    Turns.Turn load = turns.enter();
+    var waiting = new FutureTask<>(() -> load.beginLoad("stuck", 0));
+    Thread.startVirtualThread(waiting);
+    while (turns.waiting() == 0 && !waiting.isDone()) {
+      Thread.sleep(1);
+    }
+    for (int caller = 0; caller < 2_000 && !waiting.isDone(); caller++) {
+      try (Turns.Turn silent = turns.enter()) {
+        silent.isForfeitAfter(patience);
+      }
+      Thread.sleep(10);
+    }
+    assertThat(waiting.isDone()).isTrue();
+    assertThat(waiting.exceptionNow()).hasMessageContaining("busy");
+  }
+
+  @Test
   void aLoadGetsATurnBesideTwoStuckDictionaries() throws Exception {
     Turns turns = new Turns(CallBudget.of(1 << 30, 2), 10, Duration.ZERO);
     for (String stuck : List.of("first", "first", "second")) {

@@ -42,7 +42,6 @@ public final class Turns implements Gate {
   private final Set<Turn> holders = new HashSet<>();
   private @Nullable Turn spare;
   private @Nullable Turn spareForLoad;
-  private long lastForfeitNanos = System.nanoTime();
   private long arrivals;
   private long refused;
 
@@ -131,7 +130,7 @@ public final class Turns implements Gate {
 
   public final class Turn implements Pass {
     private final long number;
-    private final long arrivedNanos = System.nanoTime();
+    private long waitingSinceNanos = System.nanoTime();
     private final Semaphore called = new Semaphore(0);
     private Step step;
     private Optional<String> dictionary = Optional.empty();
@@ -163,11 +162,9 @@ public final class Turns implements Gate {
           "The gateway is busy with other calls. Try again, or start it with more --calls.");
     }
 
-    /** It starts again when a silent caller is dropped, since the queue then moves. */
     private long patienceLeftNanos() {
       synchronized (Turns.this) {
-        long now = System.nanoTime();
-        return patience.toNanos() - Math.min(now - arrivedNanos, now - lastForfeitNanos);
+        return patience.toNanos() - (System.nanoTime() - waitingSinceNanos);
       }
     }
 
@@ -216,7 +213,10 @@ public final class Turns implements Gate {
         if (!isWanted || silence.compareTo(patience.dividedBy(4)) < 0) {
           return false;
         }
-        lastForfeitNanos = System.nanoTime();
+        // Only those behind it move up, so later callers can't prolong a wait.
+        Stream.concat(queue.stream(), spares())
+            .filter(it -> it.number > number)
+            .forEach(it -> it.waitingSinceNanos = System.nanoTime());
         return true;
       }
     }

@@ -10,3 +10,5 @@
 - **Other dictionaries' loads** waited too. A second spare now takes a load of a dictionary that has no turn. A JSON call tells its dictionary only in its body, so it may hand that spare back,
   and wait with its body in the room for unread answers. Tests: `anotherDictionarysLoadsGoOnOverFlight` and `anotherDictionarysLoadsGoOnOverJson`.
 - **Open:** Every load that runs holds memory, so turns are finite. Stuck loads of a second dictionary take that spare, and a third's then wait (`TurnsTest` is expected to fail). So does a JSON load whose body finds no room.
+  No order of turns cures that: with any number of spares, one more stuck dictionary takes the last. A turn would have to be taken back from a running load, which can't be told from a large one that is
+  working, and whose outcome would be unknown. That was not built. A stuck load gives its turn up after `--timeout`.

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Turns;
+import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 final class TurnsTest {
@@ -51,6 +54,68 @@ final class TurnsTest {
     }
     assertThat(waiting.isDone()).isTrue();
     assertThat(waiting.exceptionNow()).hasMessageContaining("busy");
+  }
+
+  @Test
+  void partsOfTwoLoadsThatComeInTurnDoNotShareTheTurnsOut() throws Exception {
+    Turns turns = new Turns(CallBudget.of(1 << 30, 2), 10, Duration.ofMinutes(10));
+    Turns.Turn first = turns.enter().beginPart(inParts("first", 2));
+    var later = waitingPart(turns, inParts("later", 2));
+    assertThat(later).isNotDone();
+
+    Turns.Turn second = turns.enter().beginPart(inParts("first", 2));
+    assertThat(turns.waiting()).isOne();
+    first.close();
+    second.close();
+    later.get();
+    turns.enter().beginPart(inParts("later", 2));
+    assertThat(turns.running()).isEqualTo(2);
+  }
+
+  @Test
+  void loadsWhosePartsAllFitGatherThemTogether() {
+    Turns turns = new Turns(CallBudget.of(1 << 30, 4), 10, Duration.ofMinutes(10));
+    turns.enter().beginPart(inParts("first", 2));
+    assertThat(waitingPart(turns, inParts("second", 2))).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(turns.waiting()).isZero();
+  }
+
+  @Test
+  void partsThatAreAtAnotherGatewayAreNotWaitedForLong() {
+    Turns turns = new Turns(CallBudget.of(1 << 30, 2), 10, Duration.ofSeconds(4));
+    turns.enter().beginPart(inParts("first", 2));
+    turns.enter().beginPart(inParts("second", 2));
+    assertThat(turns.running()).isEqualTo(2);
+  }
+
+  @Test
+  void twoGatewaysGiveTheirOnlyTurnsToOneLoad() throws Exception {
+    List<FutureTask<Turns.Turn>> ofFirst = new ArrayList<>();
+    for (List<String> arrivals : List.of(List.of("first", "second"), List.of("second", "first"))) {
+      Turns turns = new Turns(CallBudget.of(1 << 30, 1), 10, Duration.ofSeconds(1));
+      var parts = arrivals.stream().map(id -> waitingPart(turns, inParts(id, 2))).toList();
+      ofFirst.add(parts.get(arrivals.indexOf("first")));
+    }
+    Cli.waitUntil(() -> ofFirst.stream().allMatch(FutureTask::isDone));
+
+    KnownIssue.expectFailure(
+        "two-loads-in-parts-block-a-gateway",
+        () -> assertThat(ofFirst.getFirst().state()).isEqualTo(ofFirst.getLast().state()));
+  }
+
+  private static Turns.Parts inParts(String id, int count) {
+    return new Turns.Parts("users", id, count);
+  }
+
+  /** Returns once the part has a turn, or waits for one. */
+  private static FutureTask<Turns.Turn> waitingPart(Turns turns, Turns.Parts load) {
+    Turns.Turn turn = turns.enter();
+    var part = new FutureTask<>(() -> turn.beginPart(load));
+    Thread.startVirtualThread(part);
+    while (turns.waiting() == 0 && !part.isDone()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    return part;
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
 import io.grpc.Status;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,6 +83,27 @@ final class WaitingLoadsTest {
                   .call(List.of(command(load.formatted("free")), batch("ann"), commit()))
                   .getCode())
           .isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void twoLoadsWhosePartsComeInTurnBothCommit() throws Exception {
+    try (TestGateway gateway = TestGateway.start(cli, "--timeout", 120);
+        RawFlight flight = RawFlight.connect(gateway)) {
+      List<RawFlight.Call> parts = new ArrayList<>();
+      for (int part = 0; part < 4; part++) {
+        byte[] command =
+            command(
+                """
+                {"op": "load", "dictionary": "free", "id": "hour-%d", "part": %d, "parts": 2}"""
+                    .formatted(part % 2, part / 2));
+        parts.add(flight.begin(List.of(command, batch("user" + part), commit())).end());
+        if (part == 0) {
+          gateway.awaitMetric("permacode_gateway_calls_running{port=\"flight\"} 1.0");
+        }
+      }
+      parts.forEach(part -> part.grpc().request(Integer.MAX_VALUE));
+      assertThat(parts).allSatisfy(part -> assertThat(part.read().isOk()).isTrue());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.permacode.client.Assigned;
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
@@ -67,7 +68,7 @@ public final class BulkCalls {
         switch (op) {
           case "load" -> {
             role.require(Role.LOAD);
-            end.awaitTurn(() -> turn.beginLoad(fields.requiredText("dictionary"), 0));
+            end.awaitTurn(() -> awaitTurnToLoad(Request.Load.bulk(fields), turn));
             yield () -> load(fields.whole(Request.Load::bulk), streams, caller);
           }
           case "get_or_assign" -> {
@@ -92,6 +93,13 @@ public final class BulkCalls {
           call.run();
           return op;
         });
+  }
+
+  private static Turns.Turn awaitTurnToLoad(Request.Load request, Turns.Turn turn) {
+    LoadOptions options = request.options();
+    return options.parts() == 1
+        ? turn.beginLoad(request.dictionary(), 0)
+        : turn.beginPart(new Turns.Parts(request.dictionary(), options.id(), options.parts()));
   }
 
   private void load(Request.Load request, Streams streams, Optional<Identity> caller) {

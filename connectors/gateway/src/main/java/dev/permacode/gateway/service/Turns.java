@@ -1,6 +1,8 @@
 package dev.permacode.gateway.service;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.core.PermacodeException;
@@ -8,11 +10,14 @@ import dev.permacode.web.Gate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A load may wait long for the cluster, and an answer for its reader. While those have every
  * turn, there is one spare. It goes to no load if loads may be what is stuck, and a silent caller
  * can't keep it from others. A second spare is for a load of another dictionary than theirs.
+ *
+ * <p>The parts of a load wait for each other in their turns. So its first part gets none while
+ * loads that are still gathering theirs would leave too few for the rest.
  */
 public final class Turns implements Gate {
   /** What an unread answer holds beside its bytes, such as a thread. */
@@ -34,9 +42,13 @@ public final class Turns implements Gate {
     ANSWERING
   }
 
+  /** What the parts of one load have in common. */
+  public record Parts(String dictionary, String id, int count) {}
+
   private final int atOnce;
   private final int mostWaiting;
   private final Duration patience;
+  private final Duration grace;
   private final Semaphore roomForAnswers;
   private final NavigableSet<Turn> queue = new TreeSet<>(Comparator.comparingLong(it -> it.number));
   private final Set<Turn> holders = new HashSet<>();
@@ -49,6 +61,7 @@ public final class Turns implements Gate {
     this.atOnce = budget.calls();
     this.mostWaiting = mostWaiting;
     this.patience = patience;
+    this.grace = patience.dividedBy(4);
     this.roomForAnswers = new Semaphore(budget.unreadBytes());
   }
 
@@ -77,7 +90,7 @@ public final class Turns implements Gate {
   }
 
   private void deal() {
-    while (holders.size() < atOnce && (spares().findAny().isPresent() || !queue.isEmpty())) {
+    while (holders.size() < atOnce && Stream.concat(spares(), callable()).findAny().isPresent()) {
       Turn next = spare == null ? earliestWithoutTurn() : spare;
       holders.add(next);
       next.giveSpareBack();
@@ -85,7 +98,7 @@ public final class Turns implements Gate {
     if (spare == null && holders.stream().noneMatch(it -> it.step == Step.READING)) {
       boolean loadsMayBeStuck = holders.stream().anyMatch(it -> it.step == Step.LOADING);
       spare =
-          queue.stream()
+          callable()
               .filter(it -> it.step != Step.LOADING || !loadsMayBeStuck)
               .findFirst()
               .map(this::call)
@@ -98,9 +111,41 @@ public final class Turns implements Gate {
 
   /** A load may pass others to the spare, but not to a turn, or they could wait for ever. */
   private Turn earliestWithoutTurn() {
-    return spareForLoad != null && queue.lower(spareForLoad) == null
+    Optional<Turn> first = callable().findFirst();
+    return spareForLoad != null && first.map(it -> it.number).orElse(arrivals) > spareForLoad.number
         ? spareForLoad
-        : call(queue.first());
+        : call(first.orElseThrow());
+  }
+
+  private Stream<Turn> callable() {
+    return queue.stream().filter(it -> it.parts == null || mayBegin(it.parts));
+  }
+
+  private boolean mayBegin(Parts load) {
+    Map<Parts, List<Turn>> begun =
+        Stream.concat(holders.stream(), spares())
+            .filter(it -> it.parts != null && it.step == Step.LOADING)
+            .collect(groupingBy(it -> requireNonNull(it.parts)));
+    long promised =
+        begun.entrySet().stream()
+            .filter(it -> isGathering(it.getKey(), it.getValue()))
+            .mapToLong(it -> it.getKey().count)
+            .sum();
+    return begun.containsKey(load) || promised == 0 || promised + load.count <= atOnce;
+  }
+
+  /** Parts that don't come may be at another gateway, behind a load that is held back here. */
+  private boolean isGathering(Parts load, List<Turn> running) {
+    Predicate<Long> isSoonAfterAPart =
+        nanos -> running.stream().anyMatch(it -> nanos - it.knownSinceNanos < grace.toNanos());
+    return running.size() < Math.min(load.count, atOnce)
+        && (isSoonAfterAPart.test(System.nanoTime())
+            || queue.stream()
+                .anyMatch(
+                    it ->
+                        it.step == Step.READING
+                            ? isSoonAfterAPart.test(it.knownSinceNanos)
+                            : load.equals(it.parts)));
   }
 
   private Stream<Turn> spares() {
@@ -110,7 +155,7 @@ public final class Turns implements Gate {
   /** One whose request is still unread may be such a load. */
   private Optional<Turn> nextLoadOfAnotherDictionary() {
     Set<String> loading = dictionariesLoading();
-    return queue.stream()
+    return callable()
         .filter(it -> it.step == Step.LOADING && !loading.isEmpty())
         .filter(it -> it.dictionary.filter(loading::contains).isEmpty())
         .findFirst();
@@ -135,6 +180,10 @@ public final class Turns implements Gate {
     private Step step;
     private Optional<String> dictionary = Optional.empty();
     private int roomBytes;
+    private @Nullable Parts parts;
+
+    /** Its arrival, or for a load the reading of its request. */
+    private long knownSinceNanos = System.nanoTime();
 
     private Turn(long number, Step step) {
       this.number = number;
@@ -144,7 +193,12 @@ public final class Turns implements Gate {
     private Turn await() {
       try {
         long left = patienceLeftNanos();
-        while (left > 0 && !called.tryAcquire(left, NANOSECONDS)) {
+        // No event tells that another load's grace has run out.
+        long pause = parts == null ? Long.MAX_VALUE : grace.toNanos() / 8;
+        while (left > 0 && !called.tryAcquire(Math.min(left, pause), NANOSECONDS)) {
+          synchronized (Turns.this) {
+            deal();
+          }
           left = patienceLeftNanos();
         }
         synchronized (Turns.this) {
@@ -178,14 +232,27 @@ public final class Turns implements Gate {
      * if there is room for the bytes that it has read.
      */
     public Turn beginLoad(String name, int bytesRead) {
+      return begin(name, bytesRead, null);
+    }
+
+    /** The call has turned out to be one of several parts. It may have to wait again. */
+    public Turn beginPart(Parts load) {
+      return begin(load.dictionary, 0, load);
+    }
+
+    private Turn begin(String name, int bytesRead, @Nullable Parts load) {
       synchronized (Turns.this) {
         boolean isOutOfTurn =
             (equals(spare) && step == Step.READING)
-                || (equals(spareForLoad) && dictionariesLoading().contains(name));
+                || (equals(spareForLoad) && dictionariesLoading().contains(name))
+                || (load != null && !mayBegin(load));
         step = Step.LOADING;
         dictionary = Optional.of(name);
+        parts = load;
+        knownSinceNanos = System.nanoTime();
         if (isOutOfTurn && roomForAnswers.tryAcquire(bytesRead)) {
           roomBytes = bytesRead;
+          holders.remove(this);
           giveSpareBack();
           queue.add(this);
         } else {
@@ -210,7 +277,7 @@ public final class Turns implements Gate {
             equals(spare)
                 ? !queue.isEmpty()
                 : equals(spareForLoad) && nextLoadOfAnotherDictionary().isPresent();
-        if (!isWanted || silence.compareTo(patience.dividedBy(4)) < 0) {
+        if (!isWanted || silence.compareTo(grace) < 0) {
           return false;
         }
         // Only those behind it move up, so later callers can't prolong a wait.

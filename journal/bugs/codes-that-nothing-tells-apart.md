@@ -15,5 +15,6 @@
 
 A file's count of rows beside its mark would show a join, but not a join that is then filtered, and would refuse every sound compaction. It was not built.
 
-**Open, and not yet tried:** the values beside the codes do tell, where a file has them. Python's `decode` and `permacode mark` check those. The command's `decode` and Spark's don't, and `bitmap` has no
-cluster to ask. `SameBytesTest.soAreThoseBesideValuesThatTheyDoNotStandFor` is expected to fail.
+**Values beside the codes do tell,** where a file has them. Python's `decode`, `permacode mark` and [the command's `decode`](decode-ignores-the-values-beside-codes.md) check those. `bitmap` has no cluster to ask.
+
+**Open, and not yet tried:** Spark's decode doesn't check them. `VerifiedChecks.soIsOneWhoseValuesTell` is expected to fail.

@@ -58,13 +58,7 @@ final class SameBytesTest extends Workbench {
     run("load", parquetOf("phone"), "--out=theirs", "--codes-only").succeeded();
     create(cluster, new Model());
     run("load", parquetOf("ann"), "--out=ours", "--codes-only").succeeded();
-    String script =
-        """
-        import pyarrow as pa, pyarrow.parquet as pq
-        for second in "ours", "theirs":
-            pq.write_table(pa.concat_tables(map(pq.read_table, ["ours", second])), second + ".parquet")
-        """;
-    cli.launchedBy(System.getenv("PERMACODE_PYTHON")).run("-c", script).succeeded();
+    appendEachToOurs();
     assertThat(bytesOf("theirs.parquet")).isEqualTo(bytesOf("ours.parquet"));
 
     expectRefusal(CODES, run("decode", "theirs.parquet", "--column=id_code", "--out=values"));
@@ -75,9 +69,62 @@ final class SameBytesTest extends Workbench {
   void soAreThoseBesideValuesThatTheyDoNotStandFor() throws Exception {
     run("load", write("ours.txt", "ann\n")).succeeded();
 
-    expectRefusal(
-        CODES,
-        run("decode", write("theirs.csv", "id,id_code\nphone,1\n"), "--column=id_code", "--out=-"));
+    String rows = "id,id_code\nann,1\nphone,1\n";
+    run("decode", write("theirs.csv", rows), "--column=id_code", "--out=-")
+        .failed(1, "row 2", "another dictionary");
+    start("decode", "-", "--format=csv", "--column=id_code", "--out=-")
+        .feed(rows)
+        .await()
+        .failed(1, "another dictionary");
+    run(
+            "decode",
+            write("theirs.jsonl", "{\"id\":\"phone\",\"id_code\":1}\n"),
+            "--column=id_code",
+            "--out=-")
+        .failed(1, "another dictionary");
+    run("decode", "theirs.csv", "--column=id_code", "--out=-", "--assume-same").succeeded();
+  }
+
+  @Test
+  void aValueThatCannotBeReadDoesNotSwitchThatCheckOff() throws Exception {
+    run("load", write("ours.txt", "ann\n")).succeeded();
+    List<String> options = List.of("--column=id_code", "--out=-");
+    for (String file :
+        List.of(
+            write("long.csv", "id,id_code\nphone,1\n" + "x".repeat(70_000) + ",\n"),
+            write("twice.csv", "id,id,id_code\nphone,phone,1\n"),
+            write("list.jsonl", "{\"id\":\"phone\",\"id_code\":1}\n{\"id\":[]}\n"))) {
+      run("decode", file, options).failed(1, "--assume-same");
+      run("decode", file, options, "--assume-same").succeeded();
+    }
+    assertThat(run("decode", write("bad.csv", "id,id_code\nann,x\n"), options).failed(1).err())
+        .doesNotContain("--assume-same");
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = "PERMACODE_PYTHON", matches = ".+")
+  void evenUnderOurMark(TestCluster cluster) throws Exception {
+    run("load", parquetOf("phone"), "--out=theirs").succeeded();
+    create(cluster, new Model());
+    run("load", parquetOf("ann"), "--out=ours").succeeded();
+    appendEachToOurs();
+    run("decode", "theirs.parquet", "--column=id_code", "--out=wrong").failed(1, "row 2");
+    run("decode", "ours.parquet", "--column=id_code", "--out=right").succeeded();
+  }
+
+  @Test
+  void ourCodesPassBesideValuesThatAreRespelledBlankErasedOrAbsent() throws Exception {
+    String id = "0A1B2C3D-0000-4000-8000-00000000000F";
+    run("load", write("id.txt", id + "\n"), "--as=uuid").succeeded();
+    run("load", write("ann.txt", "ann\n")).succeeded();
+    run("erase", "ann.txt", "--confirm", dictionary).succeeded();
+    for (String file :
+        List.of(
+            write("ours.csv", "id,id_code\n" + id + ",1\n,1\nann,2\nnew,\n"),
+            write("alone.csv", "day,id_code\n7,1\n"),
+            write("alone.jsonl", "{\"id_code\":1}\n"))) {
+      run("decode", file, "--column=id_code", "--out=-").succeeded();
+    }
   }
 
   @Test
@@ -117,6 +164,16 @@ final class SameBytesTest extends Workbench {
     cli.run("count", "a/@all.roaring").failed(1, "@all.roaring");
 
     expectRefusal(DAMAGE, cli.run("count", "away.roaring"));
+  }
+
+  private void appendEachToOurs() throws Exception {
+    String script =
+        """
+        import pyarrow as pa, pyarrow.parquet as pq
+        for second in "ours", "theirs":
+            pq.write_table(pa.concat_tables(map(pq.read_table, ["ours", second])), second + ".parquet")
+        """;
+    cli.launchedBy(System.getenv("PERMACODE_PYTHON")).run("-c", script).succeeded();
   }
 
   private String parquetOf(String... ids) throws Exception {

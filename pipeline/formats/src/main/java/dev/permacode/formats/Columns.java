@@ -62,7 +62,7 @@ public final class Columns {
         refusal.kind(), refusal.getMessage(), new NoSuchFieldException(wanted));
   }
 
-  static boolean isAboutAMissingOne(PermacodeException refusal) {
+  public static boolean isAboutAMissingOne(PermacodeException refusal) {
     return refusal.getCause() instanceof NoSuchFieldException;
   }
 

@@ -14,6 +14,7 @@ import dev.permacode.pipeline.columns.EntriesOfCodes;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.columns.ValuesBeside;
 import dev.permacode.pipeline.counts.BitmapTables;
 import dev.permacode.pipeline.counts.GroupKeys;
 import dev.permacode.pipeline.counts.Merging;
@@ -113,11 +114,15 @@ public record DecodeTask(
     }
   }
 
-  private void checkMarks(List<Column> files, Snapshot snapshot) {
+  private void checkMarks(List<Column> files, Snapshot snapshot)
+      throws IOException, InterruptedException {
     Provenance.ofCodes(files, options).checkMixesWith(snapshot);
     List<Column> markable =
         files.stream().filter(it -> it.input().keepsMarks() && !isPiped(it.file())).toList();
     Provenance.ofCodes(markable, options).requireMarks(snapshot, merging.assumeSame());
+    if (!merging.assumeSame()) {
+      new ValuesBeside(snapshot, options).check(files);
+    }
   }
 
   private String endingForBitmaps() {

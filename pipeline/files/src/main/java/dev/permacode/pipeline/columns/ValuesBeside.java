@@ -1,0 +1,151 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.formats.Batches;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.Cursor;
+import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Holds {@code C_code} against the column {@code C}, where no manifest vouches for it. Other
+ * programs drop or copy marks.
+ */
+public final class ValuesBeside {
+  private static final String SUFFIX = NewColumn.CODE.nameFor("");
+
+  /** Few enough to hold, if each is as long as a value can be. */
+  private static final int DECODED_AT_ONCE = 256;
+
+  private static final int BATCH_ROWS = 1 << 16;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  private final Snapshot snapshot;
+  private final ReadOptions options;
+
+  public ValuesBeside(Snapshot snapshot, ReadOptions ofCodes) {
+    this.snapshot = snapshot;
+    options = new ReadOptions(ofCodes.framing(), () -> snapshot.rule().kind(), true);
+  }
+
+  public void check(List<Column> files) throws IOException, InterruptedException {
+    Parallel.forEach(files, this::checkFile);
+  }
+
+  private void checkFile(Column codes) throws IOException, InterruptedException {
+    String name = codes.input().columnName();
+    boolean isVouchedFor = codes.file().listed() != null && Provenance.originOf(codes) != null;
+    if (name == null || !name.endsWith(SUFFIX) || isVouchedFor) {
+      return;
+    }
+    String beside = name.substring(0, name.length() - SUFFIX.length());
+    OptionalLong wrongRow;
+    try {
+      Column values = Column.open(List.of(codes.file()), beside, options).getFirst();
+      wrongRow = firstWrongRow(values, codes);
+    } catch (PermacodeException unread) {
+      unread.rethrowUnless(PermacodeException.Kind.INVALID);
+      if (Columns.isAboutAMissingOne(unread)) {
+        return;
+      }
+      readAll(codes);
+      throw new PermacodeException(
+          unread.kind(),
+          "%s So %s can't be held against %s. To decode it unchecked, use --assume-same."
+              .formatted(unread.getMessage(), name, beside),
+          unread);
+    }
+    if (wrongRow.isPresent()) {
+      throw codes
+          .source()
+          .invalid(
+              "row " + (wrongRow.getAsLong() + 1),
+              ("%s is not the code of this row's %s in %s, so it may be from another dictionary or history."
+                      + " If you know that they are the same, use --assume-same.")
+                  .formatted(name, beside, snapshot));
+    }
+  }
+
+  /** A fault of the codes' own is told as that, since no option passes it. */
+  private static void readAll(Column codes) {
+    for (int section = 0; section < codes.input().sections(); section++) {
+      try (Batches<Codes> batches = codes.input().readCodes(section)) {
+        while (batches.next() != null) {}
+      }
+    }
+  }
+
+  private OptionalLong firstWrongRow(Column values, Column codes) {
+    long rowsBefore = 0;
+    long[] given = new long[BATCH_ROWS];
+    Strings cells = new Strings();
+    for (int section = 0; section < codes.input().sections(); section++) {
+      try (Cursor<Strings> value = Cursor.overValues(values.input().readValues(section));
+          Cursor<Codes> code = Cursor.overCodes(codes.input().readCodes(section))) {
+        for (boolean hasRow = value.advance() && code.advance(); hasRow; cells.clear()) {
+          while (hasRow && cells.count() < BATCH_ROWS && cells.totalBytes() < BATCH_BYTES) {
+            given[cells.count()] = code.batch().array()[code.row()];
+            cells.addAll(value.batch(), value.row(), value.row() + 1);
+            hasRow = value.advance() && code.advance();
+          }
+          int wrong = firstWrong(cells, given);
+          if (wrong >= 0) {
+            return OptionalLong.of(rowsBefore + wrong);
+          }
+          rowsBefore += cells.count();
+        }
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Or -1. A blank or erased value shows nothing, and decoding refuses a code that is not in use.
+   */
+  private int firstWrong(Strings cells, long[] given) {
+    long[] found = snapshot.find(cells).array();
+    int[] suspects =
+        IntStream.range(0, cells.count())
+            .filter(
+                row ->
+                    found[row] != given[row] && cells.length(row) > 0 && snapshot.holds(given[row]))
+            .toArray();
+    for (int from = 0; from < suspects.length; from += DECODED_AT_ONCE) {
+      int[] rows =
+          Arrays.copyOfRange(suspects, from, Math.min(suspects.length, from + DECODED_AT_ONCE));
+      Strings stored =
+          snapshot.decode(new Codes(IntStream.of(rows).mapToLong(row -> given[row]).toArray()));
+      for (int i = 0; i < rows.length; i++) {
+        String value = stored.text(i);
+        if (value != null
+            && !stored.equal(i, cells, rows[i])
+            && !spellOneId(value, Objects.requireNonNull(cells.text(rows[i])))) {
+          return rows[i];
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** The load that gave the code may have had its own {@code --as}. */
+  private static boolean spellOneId(String one, String other) {
+    return Stream.of(ValueKind.values())
+        .filter(kind -> kind != ValueKind.BYTES)
+        .anyMatch(
+            kind ->
+                kind.canonical(one).isPresent()
+                    && kind.canonical(one).equals(kind.canonical(other)));
+  }
+}

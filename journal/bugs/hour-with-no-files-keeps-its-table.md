@@ -10,4 +10,6 @@
 
 **Test.** `RestatedTablesTest.anHourThatIsRestatedToNoFilesLeavesTheCounts`.
 
+**Elsewhere.** `decode` refused such an hour and its table too, so the values that it had written for them could not be restated away. It now writes an output with no files (`EmptyHourTest`).
+
 **Cost.** None.

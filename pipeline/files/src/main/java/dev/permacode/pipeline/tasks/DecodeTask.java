@@ -65,7 +65,10 @@ public record DecodeTask(
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
-    Inputs inputs = Inputs.ofCodes(selection).requireFiles();
+    Inputs inputs = Inputs.ofCodes(selection);
+    if (selection.allowIncomplete()) {
+      inputs.requireFiles();
+    }
     Target target = targets.getFirst();
     List<Snapshot> snapshots = Target.pin(targets, version);
     String digest =
@@ -75,7 +78,9 @@ public record DecodeTask(
     boolean isTable =
         !question.equals(Question.EVERY_ROW)
             || BitmapTables.areAmong(inputs.files(), target.column());
-    if (isTable) {
+    if (inputs.files().isEmpty()) {
+      writeNone(inputs, snapshots.getFirst(), job, means);
+    } else if (isTable) {
       UsageException.check(targets.size() == 1, "A set in tables has no column for --also.");
       decodeAudience(inputs, snapshots.getFirst(), job, means, rows);
     } else if (inputs.files().stream().anyMatch(file -> BitmapFormat.of(file.name()) != null)) {
@@ -87,6 +92,15 @@ public record DecodeTask(
       decodeColumns(inputs, snapshots, job, means, rows);
     }
     return new Result(snapshots.stream().map(Snapshot::version).toList(), rows.sum());
+  }
+
+  /** Of a finished hour with no files, whose earlier values must go. */
+  private void writeNone(Inputs inputs, Snapshot snapshot, Job job, Means means)
+      throws IOException, InterruptedException {
+    outlet.checkOutside(inputs);
+    try (Output out = outlet.open(new Plan(job, List.of()), means.cores())) {
+      out.write(snapshot.mark(), (_, _) -> 0);
+    }
   }
 
   /** A pipe brings no manifest, so its codes are taken as they are, as are those of text. */

@@ -3,6 +3,7 @@ package dev.permacode.client;
 import dev.permacode.client.routing.ClientContext;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.WorkQueue;
@@ -11,6 +12,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Ruling;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -38,8 +40,9 @@ public final class Assigner {
   private static final int BYTES_PER_CALL = 512;
   private static final int SAMPLED_ROWS = 16;
 
-  private record Call(Strings cells, CompletableFuture<Assigned> answer) {}
+  private record Call(Strings cells, CompletableFuture<Assigned> answer, Deadline toRetry) {}
 
+  private final ClientContext context;
   private final Scheduler scheduler;
   private final Dictionary dictionary;
   private final Reading reading;
@@ -57,6 +60,7 @@ public final class Assigner {
   Assigner(
       ClientContext context, Dictionary dictionary, Reading reading, Optional<Identity> caller) {
     this.caller = caller;
+    this.context = context;
     this.scheduler = context.scheduler();
     this.dictionary = dictionary;
     this.reading = reading;
@@ -90,7 +94,10 @@ public final class Assigner {
     long wanted = BYTES_PER_CALL + (long) BYTES_PER_ROW * values.count() + values.totalBytes();
     int bytes = (int) Math.min(roomBytes, wanted);
     Call call =
-        new Call(new Strings(values.count(), values.totalBytes()), new CompletableFuture<>());
+        new Call(
+            new Strings(values.count(), values.totalBytes()),
+            new CompletableFuture<>(),
+            context.newDeadline());
     call.cells.addAll(values, 0, values.count());
     room.acquire(bytes);
     var unused = call.answer.whenComplete((answer, failure) -> room.release(bytes));
@@ -184,6 +191,10 @@ public final class Assigner {
       return Optional.empty();
     } catch (RuntimeException | Error failure) {
       Kind kind = failure instanceof PermacodeException known ? known.kind() : Kind.OUTCOME_UNKNOWN;
+      if (kind == Kind.INVALID && Ruling.RIVAL_IS_UNREAD.equals(failure.getMessage())) {
+        joined.forEach(this::retryInTime);
+        return Optional.empty();
+      }
       if (kind == Kind.INVALID && joined.size() > 1) {
         int half = joined.size() / 2;
         return loadInTurn(List.of(joined.subList(0, half), joined.subList(half, joined.size())));
@@ -194,6 +205,14 @@ public final class Assigner {
       }
       fail(joined, kind == Kind.OUTCOME_UNKNOWN ? outcomeUnknown(failure) : failure);
       return kind == Kind.INVALID ? Optional.empty() : Optional.of(failure);
+    }
+  }
+
+  private void retryInTime(Call call) {
+    if (call.toRetry.passed()) {
+      call.answer.completeExceptionally(PermacodeException.unavailable(Ruling.RIVAL_IS_UNREAD));
+    } else {
+      lookups.add(List.of(call));
     }
   }
 

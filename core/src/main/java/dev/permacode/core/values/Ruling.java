@@ -15,6 +15,10 @@ import java.util.stream.Stream;
  * Whether a dictionary's rule lets some rows in. Each refusal gives the command that settles it.
  */
 public final class Ruling {
+  /** A refusal that is not about the load's rows. Clients know it by this text. */
+  public static final String RIVAL_IS_UNREAD =
+      "Another load has added strings whose spellings are not known. Run this one again.";
+
   private static final int CELLS_SHOWN = 5;
   private static final int MANY_NEW = 10_000;
   private static final int TIMES_LARGER = 10;

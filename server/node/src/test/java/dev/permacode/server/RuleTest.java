@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.client.Assigner;
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Contribution;
 import dev.permacode.client.Crew;
@@ -254,6 +255,20 @@ class RuleTest {
       assertThat(users.getOrAssign(of("user" + call)).codes().get(0)).isEqualTo(call);
     }
     alters.join();
+  }
+
+  @Test
+  void norDoLoadsWhoseSpellingsItsOwnKindHasYetToRead() {
+    Dictionary users = create(BYTES);
+    CompletableFuture<?> rivals =
+        CompletableFuture.runAsync(
+            () -> IntStream.range(0, 50).forEach(id -> users.load(of(lower(id)))));
+    Assigner assigner = users.newAssigner(AS_UUID);
+    for (int id = 100; !rivals.isDone(); id++) {
+      Codes codes = assigner.getOrAssign(of(upper(id))).codes();
+      assertThat(users.latest().decode(codes).text(0)).isEqualTo(lower(id));
+    }
+    rivals.join();
   }
 
   @Test

@@ -55,8 +55,7 @@ record Conditions(
             ? Math.min(state.surveyed(), state.spellings().scanned())
             : state.surveyed();
     if (needsSpellings && known < lineage.count(spec)) {
-      return Optional.of(
-          "Another load has added strings whose spellings are not known. Run this one again.");
+      return Optional.of(Ruling.RIVAL_IS_UNREAD);
     } else if (lineage.head().size() + added >= Lineage.CODE_LIMIT) {
       return Optional.of(
           "The dictionary has too few codes left for this load: they stay below 2^47.");

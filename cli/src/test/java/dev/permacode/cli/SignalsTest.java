@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.MutedRelay;
 import dev.permacode.cli.harness.Workbench;
+import dev.permacode.core.env.Address;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.TestCluster;
@@ -65,6 +67,19 @@ final class SignalsTest extends Workbench {
           .signal("TERM")
           .await()
           .failed(1, address);
+    }
+  }
+
+  @Test
+  void aCreateThatIsStoppedBeforeItsAnswerDoesNotSayThatItFailed() throws Exception {
+    try (TestCluster own = TestCluster.of(1, "--no-worker");
+        MutedRelay relay = new MutedRelay(Address.parse(own.address()), "unanswered");
+        Running create =
+            Cli.in(folder)
+                .with("PERMACODE_CLUSTER", relay.address())
+                .start("create", "unanswered", "--replicas=1", "--timeout=600")) {
+      Cli.waitUntil(() -> own.cli(folder).run("list").out().contains("unanswered"));
+      create.signal("TERM").await().failed(3, "Interrupted", "may have taken effect");
     }
   }
 

@@ -167,13 +167,19 @@ public final class Exit {
     if (unsettled == null && failure instanceof StandardOutputException e && e.readerLeft()) {
       return FAILED;
     }
-    String cause = interruptible && caller.askedToStop() ? "Interrupted." : describe(failure);
+    boolean isUnknown =
+        failure instanceof PermacodeException e
+            && e.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN;
+    String interrupted =
+        isUnknown && unsettled == null
+            ? "Interrupted. It may have taken effect: run it again to settle that."
+            : "Interrupted.";
+    String cause = interruptible && caller.askedToStop() ? interrupted : describe(failure);
     caller
         .messages()
         .println(
             "permacode: " + Terminal.message(cause + (unsettled == null ? "" : " " + unsettled)));
-    if (failure instanceof PermacodeException e
-        && e.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN) {
+    if (isUnknown) {
       return UNSETTLED;
     }
     return unsettled == null && failure instanceof UsageException ? WRONG_USAGE : failedStatus();

@@ -334,6 +334,8 @@ final class LocalWorkerTest extends Workbench {
   void aClusterCanDoWithoutOneAndASmallOneSpills() throws Exception {
     try (TestCluster other = TestCluster.of(1, "--no-worker")) {
       assertThat(other.folder().resolve("worker.pid")).doesNotExist();
+      other.start("--worker-memory", "255m").failed(2, "--worker-memory 256m");
+      other.cli(folder).run("worker", "--memory", "128m").failed(2, "--memory 256m");
       other.start("--worker-memory", "256m").succeeded();
       create(other, new Model(), "--replicas", 1);
       loadAndCheck(users(1_500_000, 0, 1_500_000));

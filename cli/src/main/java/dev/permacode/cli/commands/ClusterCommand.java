@@ -94,6 +94,7 @@ final class ClusterCommand {
       UsageException.check(
           basePort == null || (basePort >= 1 && basePort <= 65_535),
           "--base-port must be from 1 to 65535.");
+      WorkerCommand.checkMemory("--worker-memory", workerMemory);
       Map<String, String> nodeOptions = timings.given();
       if (httpPort != null) {
         UsageException.check(

@@ -6,6 +6,7 @@ import dev.permacode.cli.local.WorkerProcess;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Folders;
 import dev.permacode.cli.support.Invocation;
+import dev.permacode.cli.support.Size;
 import dev.permacode.cli.support.StateFolder;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.env.Address;
@@ -44,6 +45,9 @@ import picocli.CommandLine.Option;
 final class WorkerCommand implements Callable<Integer> {
   /** Others, such as AWS_CA_BUNDLE, are set on machines that never use S3. */
   private static final String S3_SETTING = "AWS_(REGION|PROFILE|ENDPOINT_URL.*)";
+
+  /** The JVM would pass a smaller budget. */
+  private static final Size LEAST_MEMORY = new Size(256);
 
   /** A smaller budget has no room beside its heap for code that it may never need. */
   private static final long LEAST_HEAP_TO_WARM_UP = 512 << 20;
@@ -86,8 +90,15 @@ final class WorkerCommand implements Callable<Integer> {
     this.exit = exit;
   }
 
+  static void checkMemory(String option, @Nullable Size size) {
+    UsageException.check(
+        size == null || size.mebibytes() >= LEAST_MEMORY.mebibytes(),
+        "A worker needs %s %s or more.".formatted(option, LEAST_MEMORY));
+  }
+
   @Override
   public Integer call() throws IOException {
+    checkMemory("--memory", memory.size);
     var _ = cluster.addresses();
     UsageException.check(!roots.contains(""), "A --root is empty.");
     UsageException.check(!backupRoots.contains(""), "A --backup-root is empty.");

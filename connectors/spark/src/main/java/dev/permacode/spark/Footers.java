@@ -34,6 +34,7 @@ import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -147,7 +148,7 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
       }
       marks.forEach(mark -> found.put(mark, listed.path()));
       long size = Mark.latest(marks).orElseThrow().vouchesUpTo();
-      long highest = checksCodes ? HighestCode.in(reader, column) : 0;
+      long highest = checksCodes && !holdsSets(reader) ? HighestCode.in(reader, column) : 0;
       if (highest <= size) {
         return Optional.empty();
       }
@@ -157,6 +158,15 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
               : "the mark of %s is for codes up to %d, and it has %d"
                   .formatted(file, size, highest));
     }
+  }
+
+  private boolean holdsSets(ParquetFileReader reader) {
+    return reader.getFileMetaData().getSchema().getFields().stream()
+        .filter(field -> field.getName().equalsIgnoreCase(column))
+        .allMatch(
+            field ->
+                field.isPrimitive()
+                    && field.asPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY);
   }
 
   private List<Mark> marksIn(Map<String, String> footer, Predicate<String> isColumn)

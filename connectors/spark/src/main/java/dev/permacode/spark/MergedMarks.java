@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 
-/** Refuses a query whose sets' marks show that it would count wrongly. Unmarked sets pass. */
+/** Refuses a query that may count wrongly, by its sets' marks. It passes if none has one. */
 final class MergedMarks {
   private MergedMarks() {}
 
@@ -29,6 +29,20 @@ final class MergedMarks {
       } else if (all.marks().size() > 1) {
         all.checkMixes();
       }
+      if (!all.marks().isEmpty() && !Target.assumesSame(SparkSession.active())) {
+        call.sets()
+            .scans()
+            .forEach(scan -> requireMarks(read.computeIfAbsent(scan, Footers::readMarks)));
+      }
+    }
+  }
+
+  private static void requireMarks(Evidence files) {
+    if (!files.caveats().isEmpty()) {
+      throw PermacodeException.invalid(
+          ("These sets may be of several dictionaries or histories, since %s. If you know that they"
+                  + " are of one, set spark.permacode.assumeSame.")
+              .formatted(files.caveats().get(0)));
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.Metadata;
 import org.slf4j.LoggerFactory;
@@ -43,7 +44,11 @@ final class WrittenMarks implements WrittenColumns.Correction {
 
   @Override
   public Metadata inFiles(Attribute column, Supplier<Provenance> traced) {
-    if (!(column.dataType() instanceof IntegralType)) {
+    if (column.dataType() instanceof BinaryType) {
+      return markOfSets(traced.get())
+          .map(mark -> Marks.replacedIn(column.metadata(), mark))
+          .orElseGet(() -> inTable(column));
+    } else if (!(column.dataType() instanceof IntegralType)) {
       return inTable(column);
     }
     Provenance cells = traced.get();
@@ -72,6 +77,20 @@ final class WrittenMarks implements WrittenColumns.Correction {
             caveats.get(0));
     String dictionary = evidence.marks().keySet().iterator().next().dictionary();
     return Marks.replacedIn(column.metadata(), Mark.ofNoCode(dictionary));
+  }
+
+  /** Nothing, unless all of their members are verified. */
+  private static Optional<Mark> markOfSets(Provenance sets) {
+    boolean looksLikeSets =
+        looksLikeCodes(sets)
+            || sets.columns().stream().anyMatch(it -> it.name().equalsIgnoreCase("bitmap"));
+    if (!looksLikeSets || !sets.breaks().isEmpty()) {
+      return Optional.empty();
+    }
+    Evidence evidence = Evidence.of(sets);
+    return evidence.marks().isEmpty()
+        ? Optional.empty()
+        : merged(evidence.marks(), evidence.caveats()).filter(mark -> evidence.caveats().isEmpty());
   }
 
   /** Other columns are worth no job. A declared schema has no mark, so the name counts too. */

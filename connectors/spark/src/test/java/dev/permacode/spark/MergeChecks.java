@@ -71,6 +71,48 @@ class MergeChecks extends Checks {
     }
     var merged = spark.read().parquet(folder.toString()).selectExpr("permacode_union_agg(bitmap)");
 
+    assertThatThrownBy(merged::collectAsList).hasMessageContaining("different dictionaries");
+    assertThat(command(1, "count", folder)).contains("different dictionaries");
+
+    spark
+        .read()
+        .parquet(folder + "/kind=users")
+        .selectExpr("permacode_union_agg(IF(length(bitmap) > 0, bitmap, null)) AS bitmap")
+        .write()
+        .parquet(folder + "/again");
+    assertThat(command(0, "decode", "users" + plain.name(), folder + "/again", "--out=-"))
+        .contains("ann");
+  }
+
+  @Test
+  void setsWithNoMarkAreMergedWithMarkedOnesOnlyOnTheUsersWord(@TempDir Path folder) {
+    users()
+        .load(spark.sql("SELECT 'ann' AS id"), "id")
+        .frame()
+        .selectExpr("permacode_bitmap_agg(id_code) AS bitmap")
+        .write()
+        .parquet(folder + "/day=1");
+    spark.sql("SELECT permacode_bitmap_agg(1) AS bitmap").write().parquet(folder + "/day=2");
+    spark.read().parquet(folder.toString()).createOrReplaceTempView("days");
+    String count = "SELECT permacode_count(permacode_union_agg(bitmap)) FROM days";
+
+    assertAll(refused("has no mark", count));
+    assertThat(spark.sql(count + " WHERE day = 2").head().getLong(0)).isOne();
+    spark.conf().set("spark.permacode.assumeSame", true);
+    assertThat(spark.sql(count).head().getLong(0)).isOne();
+  }
+
+  @Test
+  void setsOfTwoDictionariesAreRefusedBehindACheckpoint() throws Exception {
+    for (String kind : List.of("users", "devices")) {
+      SparkDictionary.open(spark, client.create(kind + plain.name()).name())
+          .load(spark.sql("SELECT 'ann' AS id"), "id")
+          .frame()
+          .selectExpr("permacode_bitmap_agg(id_code) AS bitmap")
+          .localCheckpoint()
+          .createOrReplaceTempView(kind);
+    }
+    var merged = spark.sql("SELECT permacode_or(users.bitmap, devices.bitmap) FROM users, devices");
     KnownIssue.expectFailure(
         "sql-merges-two-dictionaries", () -> assertThatThrownBy(merged::collectAsList));
   }

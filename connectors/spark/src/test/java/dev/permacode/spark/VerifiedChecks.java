@@ -233,7 +233,7 @@ class VerifiedChecks extends MarkChecks {
     JavaRDD<Row> kept = snapshot.decode(shuffled, "id_code").javaRDD();
     replace(file, theirs, 1_000);
 
-    KnownIssue.expectFailure("spark-checks-marks-only-once", () -> assertThatThrownBy(kept::count));
+    assertThatThrownBy(kept::count).hasMessageContaining("has changed");
   }
 
   @Test

@@ -1,17 +1,12 @@
 package dev.permacode.spark.plan;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
-
 import dev.permacode.core.PermacodeException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -90,7 +85,7 @@ public final class InspectedFiles implements Serializable {
 
   /** Call it after their rows were read, so that none can be replaced in between. */
   void checkFooters(String... paths) {
-    among(paths).forEach(this::checkFooter);
+    among(paths).parallel().forEach(this::checkFooter);
   }
 
   private void checkFooter(Path path) {
@@ -102,33 +97,6 @@ public final class InspectedFiles implements Serializable {
       }
     } catch (IOException e) {
       throw failure(path, e);
-    }
-  }
-
-  /** For more files than one task could open. */
-  void checkListings(String... paths) {
-    among(paths)
-        .collect(groupingBy(Path::getParent, toCollection(HashSet::new)))
-        .values()
-        .parallelStream()
-        .forEach(this::checkFolder);
-  }
-
-  private void checkFolder(Set<Path> unseen) {
-    Path any = unseen.iterator().next();
-    Path place = unseen.size() == 1 ? any : any.getParent();
-    try {
-      for (FileStatus file : place.getFileSystem(hadoop.value().value()).listStatus(place)) {
-        if (ownTimes(file.getModificationTime())
-            .anyMatch(time -> has(hashOfStatus(file.getPath(), file.getLen(), time)))) {
-          unseen.remove(file.getPath());
-        }
-      }
-    } catch (IOException e) {
-      throw failure(place, e);
-    }
-    if (!unseen.isEmpty()) {
-      throw changed(unseen.iterator().next());
     }
   }
 

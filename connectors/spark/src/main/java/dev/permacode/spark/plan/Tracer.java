@@ -35,6 +35,7 @@ import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.types.BinaryType;
+import org.apache.spark.sql.types.BooleanType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.LongType;
@@ -86,7 +87,8 @@ final class Tracer {
   }
 
   Provenance ofColumn(LogicalPlan plan, int position) {
-    return walked(plan, position, false);
+    boolean mayBeSets = outputOf(plan).inOrder.get(position).dataType() instanceof BinaryType;
+    return walked(plan, position, mayBeSets ? new SetsWalk() : new Walk(false));
   }
 
   /**
@@ -94,11 +96,10 @@ final class Tracer {
    * show that they may be codes, and never whose.
    */
   Provenance suspectsOf(LogicalPlan plan, int position) {
-    return walked(plan, position, true);
+    return walked(plan, position, new Walk(true));
   }
 
-  private Provenance walked(LogicalPlan plan, int position, boolean passesBreaks) {
-    Walk walk = new Walk(passesBreaks);
+  private Provenance walked(LogicalPlan plan, int position, Walk walk) {
     walk.column(plan, position, unplanned);
     return walk.found;
   }
@@ -272,7 +273,7 @@ final class Tracer {
     }
   }
 
-  /** It verifies nothing, so it may go further: through whatever gives its arguments' members. */
+  /** For sets, which also come through whatever gives its arguments' members. */
   private final class SetsWalk extends Walk {
     SetsWalk() {
       super(false);
@@ -288,7 +289,9 @@ final class Tracer {
       if (cells instanceof ScalarSubquery subquery) {
         column(subquery.plan(), 0, listings);
       } else if (MergedSets.isOurs(cells) || cells instanceof ConditionalExpression) {
-        Catalyst.<Expression>list(cells, "children").forEach(it -> expression(plan, it, listings));
+        Catalyst.<Expression>list(cells, "children").stream()
+            .filter(it -> !(it.dataType() instanceof BooleanType))
+            .forEach(it -> expression(plan, it, listings));
       } else {
         super.expression(plan, cells, listings);
       }

@@ -85,7 +85,7 @@ record Watched(Addition addition, List<InspectedFiles> files, Broadcast<String[]
     }
     synchronized (checked) {
       if (!checked.contains(attempt)) {
-        files.forEach(scan -> scan.checkListings(earlier));
+        check(earlier);
         checked.add(attempt);
       }
     }

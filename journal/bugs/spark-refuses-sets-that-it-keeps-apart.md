@@ -5,3 +5,10 @@
 - **Cause:** [The check of merged sets](sql-merges-two-dictionaries.md) pools all marks that can reach a call, whatever its groups.
 - **Fix:** None has been tried. The check stays, since without it such a merge is counted wrongly in silence.
 - **Test:** `MergeChecks.groupsThatKeepTwoDictionariesApartAreCounted` is expected to fail.
+
+Two other checks also refuse more than they must. Each has a test in `VouchChecks` that is expected to fail, and neither has had a fix tried.
+
+| Refused | Why | Meanwhile |
+|---|---|---|
+| A load of text that `get_json_object` takes out of JSON which also holds codes | [The check of loads](spark-loads-codes-as-text.md) can't follow one field through text. | Use `exact`. |
+| A decode of a cached frame whose file has been deleted | [The file's mark](spark-checks-marks-only-once.md) can no longer be read. | Keep the file until the frame is done with. |

@@ -3,12 +3,15 @@ package dev.permacode.spark;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
+import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -209,6 +212,30 @@ class VouchChecks extends MarkChecks {
                         assertThatThrownBy(
                                 () -> users().load(rows.selectExpr(text + " AS id"), "id"), text)
                             .hasMessageContaining("codes already")));
+  }
+
+  @Test
+  void textIsLoadedOutOfJsonThatAlsoHasCodes() throws Exception {
+    Dataset<Row> names =
+        ours.selectExpr("get_json_object(to_json(struct(id_code, 'bob' AS name)), '$.name') AS id");
+    KnownIssue.expectFailure(
+        "spark-refuses-sets-that-it-keeps-apart",
+        () -> assertThatCode(() -> users().load(names, "id")).doesNotThrowAnyException());
+  }
+
+  @Test
+  void cachedCodesAreDecodedAfterTheirFileIsDeleted() throws Exception {
+    String file = fileOf(Map.of(MarkKeys.inTable("id_code"), markOf(ours)), 1);
+    Dataset<Row> cached = spark.read().parquet(file).cache();
+    try {
+      assertThat(decoded(cached)).containsExactly("ann");
+      Files.delete(Path.of(file));
+      KnownIssue.expectFailure(
+          "spark-refuses-sets-that-it-keeps-apart",
+          () -> assertThatCode(() -> decoded(cached)).doesNotThrowAnyException());
+    } finally {
+      spark.catalog().clearCache();
+    }
   }
 
   @Test

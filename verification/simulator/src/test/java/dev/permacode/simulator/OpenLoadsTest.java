@@ -95,6 +95,15 @@ class OpenLoadsTest {
     assertThat(scene.finish(extra)).isCompleted();
   }
 
+  /** Its driver may be the very one that waits, to open a load of another column. */
+  @Test
+  void theHeartbeatsOfALoadWithACrewAreNoProgress() {
+    client.call(_ -> open.getFirst().ticket());
+    CompletableFuture<Load> extra = lineUp(client);
+
+    assertThat(scene.finish(extra)).isCompletedExceptionally();
+  }
+
   @Test
   void aWriterThatDiesInLineLosesItsPlace() {
     Scene.Client doomed = scene.new Client();

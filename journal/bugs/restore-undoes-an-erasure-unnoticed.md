@@ -13,4 +13,4 @@ An independent tester (a model) found two gaps. Erasures by 0.5.0 had no time, s
 
 **Test:** `LostErasuresTest`, and `EarlierErasuresTest` for those of 0.5.0.
 
-**Cost:** It needs format 5. Only the last times are compared, so of two copies that have both taken loads and erased, the later hides the other.
+**Cost:** It needs format 5. Only the last times are compared, so [of two copies that have both erased, the later hides the other](later-erasure-hides-another-copys.md).

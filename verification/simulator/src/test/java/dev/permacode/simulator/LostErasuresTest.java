@@ -22,6 +22,7 @@ import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,28 @@ class LostErasuresTest extends OperatedCluster {
     backUp(IDS);
     byte[] manifest = Files.readAllBytes(backup.resolve("00000002.manifest"));
     assertThat(Frame.decode(BackupManifest.class, manifest, "It").rules().erasedMillis()).isOne();
+  }
+
+  @Test
+  void norIsItHiddenByALaterOne() throws Exception {
+    backUp(IDS);
+    Scene.Client standby = startAt("m", Collections.nCopies(4, Drive.Image.EMPTY));
+    standby.call(
+        it -> {
+          it.init(it.initUnlessKnown().orElseThrow());
+          return true;
+        });
+    scene.world.runFor(A_WHILE);
+    standby.call(it -> restoreBackup(it, IDS));
+    standby.call(it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})));
+    erase("bob");
+    backUp(IDS);
+    standby.call(it -> it.drop(IDS));
+
+    CompletableFuture<?> restore = scene.finish(standby.start(it -> restoreBackup(it, IDS)));
+
+    KnownIssue.expectFailure(
+        "later-erasure-hides-another-copys", () -> assertThat(restore).isCompletedExceptionally());
   }
 
   @Test

@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param at an entry of the catalog's log, at or after that change
  * @param digest of every dictionary's identity, rule and placement
  * @param resumptions every version by which an operator had resumed a dictionary
- * @param rules those of the dictionaries that have been altered
+ * @param rules those of the dictionaries that have been altered, or erased from
  */
 public record Milestone(
     @Tag(1) Entry at,

@@ -49,6 +49,7 @@ final class Sightings {
       record(who, isOld, unknown);
       if (!milestones.isHeld(seen)) {
         hearRules(who, seen.rules());
+        seen.rules().forEach(it -> hearErasure(it.dictionary(), it.erasedMillis()));
       }
       lost.compute(node, (_, _) -> unknown.isEmpty() ? null : unknown);
     } catch (PermacodeException e) {
@@ -78,6 +79,13 @@ final class Sightings {
       String evidence = "The catalog has lost an alter that %s has seen.".formatted(who);
       LOG.log(Level.ERROR, evidence);
       office.propose(new Command.RuleLost(StoredAlteredRule.of(rule), evidence));
+    }
+  }
+
+  /** Notes one that a stopped dictionary lacks, since whoever told of it may go away. */
+  void hearErasure(long dictionary, long millis) {
+    if (catalog.mayUseFormat(5) && catalog.isNewsOfAnErasure(dictionary, millis)) {
+      office.propose(new Command.ErasureLost(dictionary, millis));
     }
   }
 

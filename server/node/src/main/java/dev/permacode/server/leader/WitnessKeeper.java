@@ -55,6 +55,7 @@ final class WitnessKeeper {
 
   private final Office office;
   private final Catalog catalog;
+  private final Sightings sightings;
   private final Witness witness;
   private final Standing standing;
   private final WitnessRound round;
@@ -83,6 +84,7 @@ final class WitnessKeeper {
   WitnessKeeper(Office office, Sightings sightings, Witness witness) {
     this.office = office;
     this.catalog = office.catalog;
+    this.sightings = sightings;
     this.witness = witness;
     this.standing = new Standing(catalog);
     this.round = new WitnessRound(office, sightings, witness);
@@ -122,7 +124,8 @@ final class WitnessKeeper {
           round.run(
               held -> {
                 noteInCatalog(held.values());
-                noteLostErasures();
+                lackingErasures()
+                    .forEach(it -> sightings.hearErasure(it.id(), newestErasure(it, false)));
                 records = Optional.of(held);
                 dropsRecorded = drops;
                 noteTimeOfRound(office.scheduler.since(start));
@@ -147,16 +150,6 @@ final class WitnessKeeper {
             .toList();
     if (!newer.isEmpty() && catalog.mayUseFormat(5)) {
       office.propose(new Command.NoteWitnessed(newer));
-    }
-  }
-
-  /** For a later leader that can't reach the witness. */
-  private void noteLostErasures() {
-    for (DictionarySpec spec : lackingErasures()) {
-      long newest = newestErasure(spec, false);
-      if (catalog.mayUseFormat(5) && newest > notedErasure(spec.id())) {
-        office.propose(new Command.ErasureLost(spec.id(), newest));
-      }
     }
   }
 

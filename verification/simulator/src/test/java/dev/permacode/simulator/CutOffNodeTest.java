@@ -58,6 +58,15 @@ class CutOffNodeTest extends OperatedCluster {
   }
 
   @Test
+  void itKeepsThatInMindWhileTheEntriesAreOutOfSight() {
+    swapNamesBehindTheCut();
+    cluster.witness.unmountOn(stale);
+    scene.world.runFor(A_WHILE);
+
+    assertThat(firstOf(IDS)).isCompletedExceptionally();
+  }
+
+  @Test
   void withoutTheWitnessItCannotKnow() throws Exception {
     cluster.witness.unmountOn(stale);
     swapNamesBehindTheCut();

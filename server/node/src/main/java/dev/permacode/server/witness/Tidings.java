@@ -9,8 +9,10 @@ import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -24,7 +26,7 @@ public final class Tidings {
 
   private final Scheduler scheduler;
   private volatile Deadline nextPulse;
-  private volatile List<WitnessEntry> entries = List.of();
+  private volatile Map<String, WitnessEntry> entries = Map.of();
   private volatile long[] lackingErasures = {};
 
   /** Ends with the first word of the leader or the witness. The node's disk may be an old one. */
@@ -49,7 +51,7 @@ public final class Tidings {
     nextPulse =
         new Deadline(
             scheduler, pulse.resting() ? NodeRequest.SamePulse.INTERVAL.plus(SILENCE) : SILENCE);
-    entries = List.of();
+    entries = Map.of();
     firstWord = new Deadline(scheduler, Duration.ZERO);
   }
 
@@ -57,17 +59,26 @@ public final class Tidings {
   void readIfCutOff(WitnessFiles files, long cluster) {
     if (nextPulse.passed()) {
       WitnessFiles.Contents all = files.read(cluster, 0);
-      entries =
-          List.copyOf(
-              (all.entries().isEmpty() ? files.readStrangers(all, Set.of()) : all.entries())
-                  .values());
+      Map<String, WitnessEntry> read =
+          new TreeMap<>(
+              all.entries().isEmpty() ? files.readStrangers(all, Set.of()) : all.entries());
+      // A cluster whose entry can't be read this time has taken nothing back.
+      Set<Long> heard =
+          read.keySet().stream().map(WitnessFiles::clusterOf).collect(Collectors.toSet());
+      entries.forEach(
+          (name, entry) -> {
+            if (!heard.contains(WitnessFiles.clusterOf(name))) {
+              read.put(name, entry);
+            }
+          });
+      entries = read;
       firstWord = new Deadline(scheduler, Duration.ZERO);
     }
   }
 
   /** Whether it has been renamed or dropped since. */
   public boolean hasLostItsName(DictionarySpec spec) {
-    return entries.stream()
+    return entries.values().stream()
         .flatMap(
             entry ->
                 Stream.concat(
@@ -94,7 +105,7 @@ public final class Tidings {
 
   /** The version of the newest that they tell of, or 0. */
   private long lastErasure(long dictionary) {
-    return entries.stream()
+    return entries.values().stream()
         .flatMap(entry -> entry.dictionaries().stream())
         .filter(it -> it.dictionary() == dictionary)
         .mapToLong(Reached::lastErasure)

@@ -39,6 +39,7 @@ public record WitnessEntry(
    * @param isFreshRestore whether it came from a backup, and has not been resumed since
    * @param lastErasure the newest version that erased values, or 0
    * @param erasedMillis as in a {@link RuleRecord}
+   * @param turn of its last resume, among those of its origin in other clusters
    */
   public record Reached(
       @Tag(1) long dictionary,
@@ -53,7 +54,8 @@ public record WitnessEntry(
       @Tag(Tag.SKIPPABLE) boolean isHeld,
       @Tag(Tag.SKIPPABLE + 1) boolean isFreshRestore,
       @Tag(Tag.SKIPPABLE + 2) long lastErasure,
-      @Tag(Tag.SKIPPABLE + 3) long erasedMillis) {
+      @Tag(Tag.SKIPPABLE + 3) long erasedMillis,
+      @Tag(Tag.SKIPPABLE + 4) long turn) {
     public Reached asDropped() {
       return new Reached(
           dictionary,
@@ -68,7 +70,8 @@ public record WitnessEntry(
           isHeld,
           isFreshRestore,
           lastErasure,
-          erasedMillis);
+          erasedMillis,
+          turn);
     }
 
     public Reached withRenames(int count) {
@@ -85,7 +88,26 @@ public record WitnessEntry(
           isHeld,
           isFreshRestore,
           lastErasure,
-          erasedMillis);
+          erasedMillis,
+          turn);
+    }
+
+    public Reached withTurn(long number) {
+      return new Reached(
+          dictionary,
+          name,
+          head,
+          rule,
+          resumptions,
+          eras,
+          origin,
+          renames,
+          isDropped,
+          isHeld,
+          isFreshRestore,
+          lastErasure,
+          erasedMillis,
+          number);
     }
 
     /** Whether another system may still be giving codes under its name. */

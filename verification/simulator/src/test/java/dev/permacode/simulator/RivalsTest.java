@@ -337,13 +337,50 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
-  void aFailbackAtTheSameCodeStopsTheRestore() throws Exception {
+  void aFailbackAtTheSameCodeStopsTheRestore() {
     standby.call(it -> it.resume(IDS, 2));
     call(it -> it.resume(IDS, 2));
-    CompletableFuture<Long> stray = scene.finish(standby.start(it -> load(it, IDS, "cherry")));
+    standby.call(Permacode::status);
 
-    KnownIssue.expectFailure(
-        "failback-leaves-the-restore-open", () -> assertThat(stray).isCompletedExceptionally());
+    assertThat(scene.finish(standby.start(it -> load(it, IDS, "cherry"))))
+        .isCompletedExceptionally();
+    assertThat(load(IDS, "date")).isEqualTo(3);
+  }
+
+  @Test
+  void orLeavesItsNextLoadUnconfirmed() {
+    standby.call(it -> it.resume(IDS, 2));
+    call(it -> it.resume(IDS, 2));
+
+    assertThat(scene.finish(standby.start(it -> load(it, IDS, "cherry"))))
+        .isCompletedExceptionally();
+    assertThat(load(IDS, "date")).isEqualTo(3);
+  }
+
+  @Test
+  void aFailoverAtTheCodeOfTheOriginalsLastResumeStopsItAndCanBeUndone() {
+    call(it -> it.resume(IDS, 5));
+    standby.call(it -> it.resume(IDS, 5));
+
+    assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("Another cluster"));
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 5))).contains("up to 6");
+    call(it -> it.resume(IDS, 6));
+    assertThat(scene.finish(standby.start(it -> load(it, IDS, "cherry"))))
+        .isCompletedExceptionally();
+    assertThat(load(IDS, "date")).isEqualTo(7);
+  }
+
+  @Test
+  void theLaterResumeKeepsItsTurnThroughARestart() {
+    standby.call(it -> it.resume(IDS, 2));
+    call(it -> it.resume(IDS, 2));
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+
+    assertThat(scene.finish(standby.start(it -> load(it, IDS, "cherry"))))
+        .isCompletedExceptionally();
+    assertThat(load(IDS, "date")).isEqualTo(3);
   }
 
   @Test

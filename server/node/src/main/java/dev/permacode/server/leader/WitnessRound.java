@@ -106,7 +106,7 @@ final class WitnessRound {
         tell.accept(furthestBeforeAnyFork(before.reached()));
         return true;
       }
-      WitnessEntry entry = goesOn ? entryAfter(apart, lost) : withDropsAlone(apart);
+      WitnessEntry entry = goesOn ? entryAfter(apart, lost, rivals) : withDropsAlone(apart);
       if (!office.isHeld()) {
         // A state that is being rebuilt is old, and the lead is given up before that begins.
         throw PermacodeException.unavailable("This node no longer leads the catalog.");
@@ -169,11 +169,14 @@ final class WitnessRound {
         || rivals.newStops().stream().anyMatch(it -> catalog.closure(it.dictionary()).isEmpty());
   }
 
-  private WitnessEntry entryAfter(SetApart before, List<Reached> lost) {
+  private WitnessEntry entryAfter(SetApart before, List<Reached> lost, Rivals rivals) {
     List<Reached> seen = before.rest().reachedWithKin();
     List<Reached> own = before.rest().reached();
     List<Reached> reached =
-        standing.toReplace(seen).stream().filter(it -> fork(it.dictionary()).isEmpty()).toList();
+        standing.toReplace(seen).stream()
+            .filter(it -> fork(it.dictionary()).isEmpty())
+            .map(rivals::withItsTurn)
+            .toList();
     // One that was dropped since the judgement is in neither list yet.
     Stream<Reached> dropped = seen.stream().filter(standing::isDropped).map(Reached::asDropped);
     // A relative's entry stays, and an operator who removes it must be rid of its fork.

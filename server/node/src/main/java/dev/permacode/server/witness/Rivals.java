@@ -10,6 +10,7 @@ import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.WitnessFiles.Contents;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,17 +28,27 @@ import java.util.stream.Stream;
 public final class Rivals {
   /**
    * @param confirmed the newest version of the catalog's that surely came before the rival's
+   * @param turn of the catalog's last resume
    */
   private record Rival(
-      DictionarySpec spec, Lineage own, Head confirmed, String file, Reached theirs) {
+      DictionarySpec spec, Lineage own, Head confirmed, long turn, String file, Reached theirs) {
     long size() {
       return theirs.head().size();
     }
 
     /** One that is behind has no code that is yet to be given here, and stops itself. */
     boolean hasTakenOver() {
-      return !own.isResumedAfter(size())
-          && (size() > confirmed.size() || (size() == confirmed.size() && isResumedApart()));
+      return own.isResumedAfter(size())
+          ? winsATie()
+          : size() > confirmed.size() || (size() == confirmed.size() && isResumedApart());
+    }
+
+    /** Of two that were resumed after one code, the later goes on. */
+    private boolean winsATie() {
+      return !own.isResumedAfter(size() + 1)
+          && confirmed.size() <= size()
+          && isResumedApart()
+          && theirs.turn() > turn;
     }
 
     private boolean isResumedApart() {
@@ -49,7 +60,8 @@ public final class Rivals {
           spec.id(),
           "Another cluster has gone on with the same dictionary, as '%s', up to code %d (see %s in the witness). Only one of the two can take loads, so a resume here stops that one."
               .formatted(theirs.name(), size(), file),
-          size());
+          // The catalog takes no stop for a code that it has been resumed after.
+          own.isResumedAfter(size()) ? size() + 1 : size());
     }
 
     Optional<Fork> fork() {
@@ -134,6 +146,27 @@ public final class Rivals {
     return forks;
   }
 
+  public Reached withItsTurn(Reached record) {
+    return catalog.mayUseFormat(5)
+        ? record.withTurn(turnOf(record.dictionary(), record.origin(), record.resumptions()))
+        : record;
+  }
+
+  /** A resume comes after those that the witness has when it is first written there. */
+  private long turnOf(long dictionary, long origin, long[] resumptions) {
+    return own.reached().stream()
+        .filter(it -> it.dictionary() == dictionary && Arrays.equals(it.resumptions(), resumptions))
+        .mapToLong(Reached::turn)
+        .max()
+        .orElseGet(
+            () ->
+                WitnessFiles.reachedIn(strangers.values()).stream()
+                    .filter(it -> it.origin() == origin && !it.isFreshRestore())
+                    .mapToLong(it -> it.turn() + 1)
+                    .max()
+                    .orElse(0));
+  }
+
   private List<Rival> all() {
     List<Rival> all = new ArrayList<>();
     if (strangers.isEmpty()) {
@@ -146,9 +179,9 @@ public final class Rivals {
             for (Reached theirs : WitnessFiles.reachedIn(List.of(entry))) {
               DictionarySpec spec = byOrigin.get(theirs.origin());
               if (spec != null && hasGoneItsOwnWay(theirs, spec.id()) && !isDroppedSince(theirs)) {
-                all.add(
-                    new Rival(
-                        spec, catalog.lineage(spec.id()), confirmed(spec.id()), file, theirs));
+                Lineage lineage = catalog.lineage(spec.id());
+                long turn = turnOf(spec.id(), spec.origin(), Standing.resumptionsOf(lineage));
+                all.add(new Rival(spec, lineage, confirmed(spec.id()), turn, file, theirs));
               }
             }
           });

@@ -67,7 +67,8 @@ public final class Standing {
         catalog.mayUseFormat(5) && catalog.hold(id).isPresent(),
         catalog.mayUseFormat(5) && catalog.restoredRule(id).isPresent(),
         catalog.mayUseFormat(5) ? catalog.lastErasure(id) : 0,
-        catalog.alteredRule(id).erasedMillis());
+        catalog.alteredRule(id).erasedMillis(),
+        0);
   }
 
   /**
@@ -89,7 +90,7 @@ public final class Standing {
     return seen.dictionary() == dictionary && catalog.recalls(dictionary, seen.head().toHead());
   }
 
-  private static long[] resumptionsOf(Lineage lineage) {
+  static long[] resumptionsOf(Lineage lineage) {
     return lineage.resumptions().stream().mapToLong(each -> idOf(each, lineage)).toArray();
   }
 

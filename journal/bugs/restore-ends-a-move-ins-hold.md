@@ -6,7 +6,7 @@
 
 **Cause.** A restore has one hold, and `resume --after` is a documented way to end it. Nothing passes on its original's.
 
-**Fix.** `resume --after` only retires codes if the witness shows that the original was moving in, or if no resume follows the backup's last import. A move that began after the backup is known only to the witness.
+**Fix.** `resume --after` only retires codes if the witness shows that the original was moving in, or if no string follows the backup's last import. The first fix asked for no resume after it, but a tester showed that [some leave the hold in place](earlier-resume-hides-a-move-ins-hold.md). A move that began after the backup is known only to the witness.
 
 **Test.** `WitnessMemoryTest`: `theRestoreOfALostDictionaryKeepsItsImportsHold` and `soDoesThatOfABackupFromTheMoveWithNoWitness`.
 

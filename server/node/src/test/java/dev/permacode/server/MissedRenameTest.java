@@ -68,6 +68,9 @@ class MissedRenameTest implements Transport, Caller {
                 List.of(ADDRESS),
                 ClientOptions.defaults())) {
       long id = client.create("d", DictionaryOptions.defaults().withShards(1).withReplicas(1)).id();
+      while (describe(id).toString().contains("yet to hear")) {
+        scheduler.sleep(Duration.ofMillis(50));
+      }
       assertThat(describe(id)).isNotInstanceOf(Reply.Failure.class);
 
       isCutOff = true;

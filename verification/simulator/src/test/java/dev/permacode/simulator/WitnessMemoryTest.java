@@ -19,6 +19,7 @@ import dev.permacode.simulator.world.SimProcess;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -436,16 +437,53 @@ class WitnessMemoryTest extends OperatedCluster {
     finishMovingInAfterCode2(this, "lost");
   }
 
-  @Test
-  void soDoesThatOfABackupFromTheMoveWithNoWitness() {
+  /** With no witness: imports code 1, takes a step, and goes on from a backup. */
+  private OperatedCluster restoredAfterAnImportAnd(Consumer<OperatedCluster> step) {
     OperatedCluster bare = new OperatedCluster(new Scene(1, 3, 1, 1, 1 << 30, false)) {};
     bare.backup = backup;
     bare.call(it -> importPair(it, IDS, "apple", 1));
+    step.accept(bare);
     bare.backUp(IDS);
     bare.call(it -> it.drop(IDS));
     bare.restoreBackupAs(IDS);
+    return bare;
+  }
+
+  @Test
+  void soDoesThatOfABackupFromTheMoveWithNoWitness() {
+    finishMovingInAfterCode2(restoredAfterAnImportAnd(_ -> {}), IDS);
+  }
+
+  @Test
+  void evenIfAResumeThatLiftedAStopFollowsTheImport() {
+    OperatedCluster bare =
+        restoredAfterAnImportAnd(
+            first -> {
+              first.scene.world.runFor(A_WHILE);
+              List<Drive.Image> old = first.scene.copyDisks();
+              first.create("lost");
+              first.scene.world.runFor(A_WHILE);
+              first.restoreCatalogs(old);
+              assertThat(first.stateOf(IDS)).isEqualTo(State.STOPPED);
+              first.call(it -> it.resume(IDS, 1));
+              assertThat(first.stateOf(IDS)).isEqualTo(State.HELD);
+            });
 
     finishMovingInAfterCode2(bare, IDS);
+  }
+
+  @Test
+  void butNotIfTheMoveWasFinishedAndAStringLoaded() {
+    OperatedCluster bare =
+        restoredAfterAnImportAnd(
+            first -> {
+              first.call(it -> it.resume(IDS));
+              first.load(IDS, "banana");
+            });
+
+    bare.call(it -> it.resume(IDS, 5));
+
+    assertThat(bare.load(IDS, "cherry")).isEqualTo(6);
   }
 
   private static void finishMovingInAfterCode2(OperatedCluster in, String name) {

@@ -38,11 +38,11 @@ final class Holds {
     }
   }
 
-  /** A backup whose last import no resume follows was taken while its dictionary moved in. */
+  /** Not every resume ends a hold, so only a string after the last import shows that it ended. */
   static void takeOverFromBackup(Office office, long dictionary) {
     Lineage history = office.catalog.lineage(dictionary);
-    long resumed = history.resumptions().isEmpty() ? 0 : history.resumptions().getLast().version();
-    if (history.imports().stream().anyMatch(it -> it.version() > resumed)) {
+    if (!history.imports().isEmpty()
+        && history.firstInUseAbove(history.imports().getLast().size()) > history.head().size()) {
       office.propose(new Command.HoldLoads(new Hold(dictionary, IMPORTED)));
     }
   }

@@ -56,12 +56,14 @@ public final class Rivals {
     }
 
     Closure stop() {
+      // The catalog takes no stop for a code that it has been resumed after.
+      boolean isTie = own.isResumedAfter(size());
       return new Closure(
           spec.id(),
           "Another cluster has gone on with the same dictionary, as '%s', up to code %d (see %s in the witness). Only one of the two can take loads, so a resume here stops that one."
-              .formatted(theirs.name(), size(), file),
-          // The catalog takes no stop for a code that it has been resumed after.
-          own.isResumedAfter(size()) ? size() + 1 : size());
+                  .formatted(theirs.name(), size(), file)
+              + (isTie ? " Both were resumed after that code, so it needs a higher one." : ""),
+          isTie ? size() + 1 : size());
     }
 
     Optional<Fork> fork() {

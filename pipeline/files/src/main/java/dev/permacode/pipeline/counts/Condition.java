@@ -25,6 +25,10 @@ public record Condition(String column, String operator, String value) {
 
   private static final Pattern QUOTED = Pattern.compile("(?s)(['\"])(.*)\\1");
 
+  /** As SQL joins a second one to it. */
+  private static final Pattern ANOTHER =
+      Pattern.compile("(?iU)(\\s(and|or)\\b|&&|\\|\\|)[\\s(]*+\\w++\\s*+(!=|[=<>])");
+
   static final int MET = 1;
 
   public static Condition parse(String text) {
@@ -34,8 +38,13 @@ public record Condition(String column, String operator, String value) {
           "write a column, one of =, !=, <, <=, > and >=, and a value, as in country=de.");
     }
     Matcher quoted = QUOTED.matcher(parts.group(3));
-    return new Condition(
-        parts.group(1), parts.group(2), quoted.matches() ? quoted.group(2) : parts.group(3));
+    String value = quoted.matches() ? quoted.group(2) : parts.group(3);
+    boolean isOneText = quoted.matches() && !value.contains(quoted.group(1));
+    if (!isOneText && ANOTHER.matcher(value).find()) {
+      throw PermacodeException.invalid(
+          "give one condition at a time, and repeat the option for more. If all of this is one value, put that in quotes.");
+    }
+    return new Condition(parts.group(1), parts.group(2), value);
   }
 
   /** No code equals a value's text, so the answer would be 0 whatever the rows. */

@@ -4,14 +4,13 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A pattern that the command has expanded itself, so that {@link Globs} has nothing to guess. */
 final class Glob {
@@ -48,23 +47,35 @@ final class Glob {
     return folders;
   }
 
-  /** Refuses a pattern that finds nothing in a folder for which a job is staging files. */
+  /** Refuses a pattern that would match files which are still arriving. */
   static void checkNoneStaged(Location pattern, List<Location> matches, Staging staging)
       throws IOException {
-    Set<Location> withMatches = new HashSet<>();
-    for (Location match : matches) {
-      Stream.iterate(match, Objects::nonNull, Location::parent).forEach(withMatches::add);
-    }
-    for (Location each = pattern; WILDCARD.matcher(each.toString()).find(); ) {
+    Set<Location> read = matches.stream().map(Location::parent).collect(Collectors.toSet());
+    List<Location> rest = new ArrayList<>();
+    for (Location each = pattern;
+        WILDCARD.matcher(each.toString()).find() || each.name().contains("="); ) {
+      rest.addFirst(each);
       each = Objects.requireNonNull(each.parent());
       for (Location folder : foldersOf(each)) {
-        Location sign =
-            withMatches.contains(folder) ? null : staging.signAround(folder.real(), List.of());
+        Location sign = staging.stagedFor(folder.real(), rest);
+        if (sign == null && rest.size() == 1 && !read.contains(folder)) {
+          sign = beingCopied(folder, pattern);
+        }
         if (sign != null) {
           throw Staging.arriving(sign);
         }
       }
     }
+  }
+
+  private static @Nullable Location beingCopied(Location folder, Location pattern)
+      throws IOException {
+    return Denials.ask(pattern, folder::names, Set.<String>of()).stream()
+        .filter(name -> !FileNames.onceWhole(name).equals(name))
+        .filter(name -> pattern.admits(FileNames.onceWhole(name)))
+        .findFirst()
+        .map(folder::resolve)
+        .orElse(null);
   }
 
   Set<Location> matches() {

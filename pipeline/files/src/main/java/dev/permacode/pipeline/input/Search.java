@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a listing of one PATH shows. Manifests have the last word on which files count. */
@@ -58,7 +59,7 @@ final class Search {
     Location.Status status = path.status();
     if (OutputFolder.isInRecords(path)) {
       return;
-    } else if (status != null && FileNames.isUnfinished(path.name())) {
+    } else if (status != null && (FileNames.isUnfinished(path.name()) || isStaged(path))) {
       // The shell's listing is the one that counts.
       Location folder = Objects.requireNonNull(path.parent());
       refuseUnfinished(
@@ -78,6 +79,13 @@ final class Search {
     } else if (isWanted(path.name()) || (status == null && !FileNames.isLeftover(path.name()))) {
       files.add(new Found(path.name(), path, false, status));
     }
+  }
+
+  /** A glob reaches into {@code _temporary} too. */
+  private static boolean isStaged(Location path) {
+    return Stream.iterate(path.parent(), Objects::nonNull, Location::parent)
+        .map(Location::name)
+        .anyMatch(name -> FileNames.isHidden(name) && FileNames.isUnfinished(name));
   }
 
   private void refuseIfStagedAbove(Staging staging) throws IOException {

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,21 @@ final class Staging {
       throws IOException {
     Location sign = signIn(folder, "", folder, files);
     return sign == null ? signAbove(folder, files) : sign;
+  }
+
+  /** A file that a job has staged in the table for a place that these patterns, in turn, match. */
+  @Nullable Location stagedFor(Location table, List<Location> patterns) throws IOException {
+    for (Staged staged : signsIn(table, patterns.getLast()).files) {
+      List<String> names =
+          staged.partition.isEmpty() ? List.of() : List.of(staged.partition.split("/"));
+      // The last may be that of a file, which can have another name until it is committed.
+      if (names.size() >= patterns.size() - 1
+          && IntStream.range(0, Math.min(names.size(), patterns.size()))
+              .allMatch(i -> patterns.get(i).admits(names.get(i)))) {
+        return staged.file;
+      }
+    }
+    return null;
   }
 
   private @Nullable Location signIn(

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -155,12 +156,17 @@ public record OutputFolder(Location location) {
   }
 
   public boolean anyEntry(Predicate<LogEntry> such) throws IOException {
+    return lastEntry(such).isPresent();
+  }
+
+  public Optional<LogEntry> lastEntry(Predicate<LogEntry> such) throws IOException {
     for (long number : numbers().reversed()) {
-      if (such.test(entry(number))) {
-        return true;
+      LogEntry entry = entry(number);
+      if (such.test(entry)) {
+        return Optional.of(entry);
       }
     }
-    return false;
+    return Optional.empty();
   }
 
   /**

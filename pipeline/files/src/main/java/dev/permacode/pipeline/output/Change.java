@@ -156,6 +156,12 @@ final class Change {
     return endedNotes.stream().filter(note -> note.revision() == revision.number());
   }
 
+  /** Those that name the files of the run whose manifest it replaces, while that has more to do. */
+  Stream<Note> notesOfEarlier() {
+    String run = earlier == null ? "" : earlier.revised().run();
+    return notes.stream().filter(note -> note.run().equals(run) && note.files() > 0);
+  }
+
   /** Of the runs of its command, id and revision that have this folder as their DIR. */
   List<Note> listingsOfOwnRuns() {
     Note like = Note.first(request.command(), revision, 0, "", 0);

@@ -80,10 +80,7 @@ final class Listings {
   }
 
   private boolean isDealtAgain(Note.Work listed) {
-    return request.part().count() > 1
-        && request.part().count() != listed.parts()
-        && !sharesOut
-        && (hasSamePaths(listed) || !Collections.disjoint(own, listed.names()));
+    return request.part().count() > 1 && request.part().count() != listed.parts() && !sharesOut;
   }
 
   private boolean hasSamePaths(Note.Work listed) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +70,8 @@ final class StandIn {
   }
 
   private static List<List<Note>> runsRetriedBy(Change change) {
-    return change
-        .retriedNotes()
+    return Stream.concat(change.retriedNotes(), change.notesOfEarlier())
+        .distinct()
         .filter(note -> !note.command().equals(Forgetting.COMMAND))
         .collect(groupingBy(Note::run))
         .values()

@@ -174,6 +174,31 @@ final class OnePictureTest {
   }
 
   @Test
+  void aPatternWaitsForJustTheStagedPartitionsThatItMatches() throws Exception {
+    put("t/day=1/hour=23/part-0.csv", "t/_temporary/0/task/day=2/hour=7/part-0.csv");
+    put("t/day=2/hour=6/part-0.csv", "t/_SUCCESS");
+    assertThat(read(select("t/day=*/hour=23/part-*"))).hasSize(1);
+    assertThat(Inputs.ofValuesOrNone(select("t/day=2/hour=9*"), Part.WHOLE).files()).isEmpty();
+    for (String pattern : List.of("t/day=*/hour=*/part-*", "t/day=2/hour=[67]")) {
+      assertThatThrownBy(() -> read(select(pattern)), pattern).hasMessageContaining("hour=7");
+    }
+  }
+
+  @Test
+  void aPatternDoesNotPassOverAnHourWhoseOnlyFileIsBeingCopied() throws Exception {
+    put("t/hour=6/a.csv", "t/hour=7/a.csv._COPYING_");
+    assertThatThrownBy(() -> read(select("t/hour=*/*.csv"))).hasMessageContaining("_COPYING_");
+  }
+
+  @Test
+  void aPatternReadsNothingThatIsStaged() throws Exception {
+    put("t/7/a.csv", "t/_temporary/0/task/a.csv");
+    assertThatThrownBy(() -> read(select("t/*/*"))).hasMessageContaining("still arriving");
+    assertThatThrownBy(() -> read(select("t/_temporary/0/task/a.csv")))
+        .hasMessageContaining("still arriving");
+  }
+
+  @Test
   void aPatternIsExpandedAgainIfAWriterFinishesMeanwhile() throws Exception {
     bitmap("bits/mon", "a");
     Selection early = select("bits/*/?.roaring");

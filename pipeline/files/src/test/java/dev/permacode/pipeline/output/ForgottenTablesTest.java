@@ -25,13 +25,13 @@ final class ForgottenTablesTest extends OneLake {
 
   @TempDir Path spills;
 
-  private void sumUpCoded() throws Exception {
+  private void sumUp(String path) throws Exception {
     Request request = Request.of("bitmap", Request.Option.OVERWRITE);
     try (FolderOutlet outlet =
         FolderOutlet.begin(lake.at("out/eu"), request, List.of(), new SystemScheduler())) {
       BitmapTask task =
           new BitmapTask(
-              Selection.of(lake.at("coded")),
+              Selection.of(lake.at(path)),
               null,
               List.of(),
               ReadOptions.DEFAULT,
@@ -49,7 +49,7 @@ final class ForgottenTablesTest extends OneLake {
 
   private void assertKeepsTheTable() throws IOException {
     load(TABLE);
-    assertThatThrownBy(this::sumUpCoded).hasMessageContaining("deleted and forgotten");
+    assertThatThrownBy(() -> sumUp("coded")).hasMessageContaining("deleted and forgotten");
     assertHolds("eu/t");
   }
 
@@ -83,18 +83,30 @@ final class ForgottenTablesTest extends OneLake {
   void aTableThatWasNeverMadeIsMissed() throws IOException {
     load("a --out coded");
     deleteAndForget("coded", "/a.");
-    assertThatThrownBy(this::sumUpCoded).hasMessageContaining("deleted and forgotten");
+    assertThatThrownBy(() -> sumUp("coded")).hasMessageContaining("deleted and forgotten");
     assertUnreadable("out", "failed");
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"/", "/a.", "/a. /_permacode-"})
+  void norDoesARestatementOfOtherDaysMakeItOne(String deleted) throws IOException {
+    load("d1/a d2/b --out coded");
+    deleteAndForget("coded/d1", deleted);
+    load("d2/c --out coded --revision 2");
+    load(TABLE);
+    assertThatThrownBy(() -> sumUp("coded/d1")).hasMessageContaining("deleted and forgotten");
+    assertHolds("eu/t");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"/a.", "/a. /_permacode-"})
-  void aDayThatIsThenRestatedToNothingIsEmpty(String deleted) throws Exception {
+  void aDayThatIsFilledAgainAndRestatedToNothingIsEmpty(String deleted) throws Exception {
     load("a --out coded");
     load(TABLE);
     deleteAndForget("coded", deleted);
-    load("--out coded --revision 2");
-    sumUpCoded();
+    load("b --out coded --revision 2");
+    load("--out coded --revision 3");
+    sumUp("coded");
     assertThat(lake.read("out")).isEmpty();
   }
 

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
@@ -168,6 +169,39 @@ final class NotesTest extends OneLake {
       stallAfter(part.actor, "create .*/open/.*_-2_.*");
       part.actor.kill();
     }
+  }
+
+  @Test
+  void thePartsOfSuchARetryMayHavePathsOfTheirOwn() throws IOException {
+    killOnceListed("a b c d --id h --parts 4");
+    load("a b c d --id h --parts 2 --from elsewhere");
+    assertHolds("a b c d");
+    killOnceListed("e --id i --append");
+    load("e f --id i --append --parts 2 --from late");
+    assertHolds("a b c d e f");
+  }
+
+  @Test
+  void aRunThatStartedBesideAnotherNeedsItsFilesOnceThatHasBegunToPublish() throws IOException {
+    load("us/a");
+    Lake.Run second = stallAfter("b us/a", "names .*/open");
+    Lake.Run first = stallAfter("eu/c us/a", "publish .*/out/_permacode-.*");
+    assertThat(finish(second)).contains("lacks eu/c.txt");
+    assertThat(finish(first)).isEmpty();
+    assertHolds("eu/c us/a");
+  }
+
+  @Test
+  void forgettingAHalfDoneRestatementLeavesNoHalfOfWhatItReplaced() throws Exception {
+    load("b us/a --id old");
+    stallAfter("eu/c --id h --revision 2 --overwrite", "publish .*/out/_permacode-.*").actor.kill();
+    assertThatThrownBy(() -> forgetting.id(lake.at("out"), "h"))
+        .hasMessageContainingAll("out/us", "a.txt");
+    assertUnreadable("out", "load h");
+    delete("out/us/a.txt");
+    var _ = forgetting.id(lake.at("out"), "h");
+    assertThat(forgetting.deleted(lake.at("out"))).isOne();
+    assertThat(lake.read("out")).isEmpty();
   }
 
   @Test

@@ -57,6 +57,9 @@ public final class Floors {
       return LogEntry.State.NEW;
     }
     LogEntry.State state = folder.head().state();
+    if (state.isClosed() && state.isSummedUp()) {
+      return LogEntry.State.NEW;
+    }
     return (state.floor() > 1 || state.isClosed()) && isSummedUp(folder)
         ? LogEntry.State.NEW
         : state;

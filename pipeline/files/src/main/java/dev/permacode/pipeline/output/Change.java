@@ -365,8 +365,17 @@ final class Change {
                   folder.location().resolve(name),
                   isComparable
                       ? "and this one lacks its input, byte for byte, or reads it otherwise"
+                          + versionOf(own)
                       : "which kept no record of its input that this one can compare"));
     }
+  }
+
+  /** Misses depend on it. */
+  private static String versionOf(Manifest own) {
+    Origin origin = own.origin();
+    return origin == null || own.job().isLoad() || !own.job().encodes()
+        ? ""
+        : " (with --missing null, a retry needs --version %d)".formatted(origin.mark().version());
   }
 
   /** Those of the run's names that files have. It asks afresh, and refuses another's. */

@@ -287,7 +287,7 @@ final class Deletions {
   private static boolean endsASum(Gone gone, LogEntry.State state) {
     boolean isSummedUp =
         gone.manifests.isEmpty()
-            ? gone.isAll && state.isSummedUp()
+            ? state.isSummedUp() && state.lostManifests().isEmpty()
             : gone.manifests.values().stream().allMatch(it -> Job.sumsUp(it.job().command()));
     return isSummedUp
         && (gone.isAll || !gone.files.isEmpty())

@@ -203,7 +203,7 @@ public final class FolderOutlet implements Outlet, Closeable {
       for (Location path : paths) {
         reals.add(path.real().toString());
       }
-      if (request.addsRows() && request.part().count() == 1) {
+      if (request.addsRows()) {
         despiteInterrupt(notes::writeGiven, reals);
       }
     } catch (IOException e) {
@@ -334,9 +334,9 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   @Override
-  public void checkNotForgotten(Inputs none) throws IOException {
+  public void checkNotForgotten(Set<Location> folders) throws IOException {
     try {
-      Outlet.super.checkNotForgotten(none);
+      Outlet.super.checkNotForgotten(folders);
     } catch (PermacodeException e) {
       // No retry can pass, so readers are to go on with the last run's files, if there was one.
       if (!top.manifestFiles().isEmpty()) {

@@ -2,7 +2,9 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.store.Location;
 import java.io.IOException;
+import java.util.Set;
 
 /** Where a task's files go. */
 public interface Outlet {
@@ -15,9 +17,9 @@ public interface Outlet {
   /** The same, and refuses inputs whose outputs would fall on each other or on an input. */
   default void checkApart(Inputs inputs) throws IOException {}
 
-  /** Of inputs with no files. Refuses to sum up to nothing what has only been forgotten. */
-  default void checkNotForgotten(Inputs none) throws IOException {
-    Forgetting.checkNoneEmptied(none.folders());
+  /** Of input folders with no files. Refuses to sum up to nothing what has been forgotten. */
+  default void checkNotForgotten(Set<Location> folders) throws IOException {
+    Forgetting.checkNoneEmptied(folders);
   }
 
   /** Refuses now whatever is known to stand in the plan's way. */

@@ -152,7 +152,11 @@ final class StandIn {
       return Optional.of("");
     }
     Optional<Note.Work> given = workAmong(ofRun, Note.GIVEN);
-    return given.isEmpty() || placesRead().containsAll(given.get().names())
+    // A part may be run again on a machine that has its files elsewhere.
+    int parts = request.part().count();
+    return given.isEmpty()
+            || (parts > 1 && given.get().parts() == parts)
+            || placesRead().containsAll(given.get().names())
         ? Optional.empty()
         : Optional.of("had other PATHs and ");
   }

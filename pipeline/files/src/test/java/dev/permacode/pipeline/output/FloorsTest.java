@@ -170,12 +170,17 @@ final class FloorsTest extends OneLake {
     assertThat(lake.alone(LoadLine.of("a --out out/day=1/hour=8"))).contains("forgotten");
   }
 
-  @Test
-  void aDeletedHourWhoseRetryHasBegunIsNotTakenForForgotten() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"a, false", "a, true", "h0/a, false"})
+  void aDeletedHourWhoseRetryHasBegunIsNotTakenForForgotten(String file, boolean givesItUp)
+      throws IOException {
     load("b --out out/us");
-    load("a --out out/eu");
+    load(file + " --out out/eu");
     delete("out/eu/");
-    failAtCommit("a --out out/eu");
+    failAtCommit(file + " --out out/eu");
+    if (givesItUp) {
+      forgetNotes();
+    }
     assertForgetsNothing("out/eu", "remove the folder");
     deleteAndForget("out/eu");
     assertThat(lake.alone(LoadLine.of("a --out out/eu"))).contains("forgotten");

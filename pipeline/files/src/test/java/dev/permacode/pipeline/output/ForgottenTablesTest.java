@@ -129,6 +129,34 @@ final class ForgottenTablesTest extends OneLake {
   }
 
   @Test
+  void soDoesOneWhoseLastRunFailed() throws IOException {
+    load("u --command bitmap --out out/us");
+    load(TABLE);
+    stallAfter(TABLE, "create .*/open/.*").actor.kill();
+    deleteAndForget("out/eu", "/t. /_permacode-");
+    assertThat(lake.alone(LoadLine.of(TABLE))).contains("--reopen");
+    assertHolds("us/u");
+  }
+
+  @Test
+  void aForgottenStrayBitmapClosesNoTableBelowIt() throws IOException {
+    load("u --command bitmap --out out/us");
+    load("s --command bitmap");
+    deleteAndForget("out", "/s. /_permacode-");
+    load(TABLE);
+    assertHolds("eu/t us/u");
+  }
+
+  @Test
+  void theTableOfAForgottenDayOutlastsARerunOfItsLoadToo() throws IOException {
+    load("a --out coded");
+    load("z --out beside");
+    deleteAndForget("coded", "/");
+    assertThat(lake.alone(LoadLine.of("a --out coded"))).contains("--reopen");
+    assertKeepsTheTable();
+  }
+
+  @Test
   void oneForgottenGroupLeavesTheOthersOpen() throws IOException {
     load("s " + TABLE);
     deleteAndForget("out/eu", "/s.");

@@ -205,6 +205,26 @@ final class NotesTest extends OneLake {
   }
 
   @Test
+  void partsThatNeverListedTheirInputsAreMadeGoodOnlyWithTheirPaths() throws IOException {
+    for (int part = 0; part < 2; part++) {
+      Lake.Run run = lake.start(LoadLine.of("a b --id h --parts 2 --from p" + part), part);
+      stallAfter(run.actor, "create .*/open/.*_-[23]_.*");
+      run.actor.kill();
+    }
+    store.objects.keySet().removeIf(key -> key.contains("_-2_"));
+    assertThat(lake.alone(LoadLine.of("a --id h --from p0"))).contains("other PATHs");
+    assertUnreadable("out", "load h");
+    load("a b --id h --parts 2 --from moved");
+    assertHolds("a b");
+  }
+
+  @Test
+  void aRefusedEncodeIsToldTheVersionThatItsFilesHave() throws IOException {
+    load("a --command encode");
+    refuse("a=y --command encode", "--missing null", "--version 1");
+  }
+
+  @Test
   void inOneFolderThePartsLearnThatBeforeTheyCommit() {
     killOnceListed("a b c --id h --parts 3");
     assertThat(lake.alone(LoadLine.of("a b --id h --parts 2"))).contains("other inputs");

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Slips that leave the same requests and files as good uses, which their journal pages show. */
 final class OpenIssuesTest extends OneLake {
   private static final String NO_TRACE = "hour-leaves-no-trace";
+  private static final String REFUSED = "sound-retries-that-are-refused";
   private static final String GLOB = "shells-glob-cannot-be-known";
 
   @Test
@@ -63,6 +64,44 @@ final class OpenIssuesTest extends OneLake {
     stallAfter("a b", "names .*/log").actor.kill();
     String next = lake.alone(LoadLine.of("y z"));
     expectFailure("retry-passes-with-fewer-files", () -> assertThat(next).isNotEmpty());
+  }
+
+  @Test
+  void forgettingAFolderCoversAnHourThatExpiredWithItsManifest() throws Exception {
+    load("a --id g --append");
+    List<String> ofHour = List.copyOf(store.objects.keySet());
+    load("b --id h --append");
+    ofHour.stream().filter(key -> !key.contains("/_permacode/")).forEach(store.objects::remove);
+    var _ = forgetting.deleted(lake.at("out"));
+    String retry = lake.alone(LoadLine.of("a --id g --append"));
+    expectFailure(
+        "forget-misses-an-hour-without-its-manifest", () -> assertThat(retry).isNotEmpty());
+  }
+
+  @Test
+  void aRunThatFailedBeforeItsCommitIsMadeGoodWithoutARestatedPartition() throws Exception {
+    stallAfter("eu/a us/b", "create .*/us/_permacode/open/.*").actor.kill();
+    load("c --revision 2 --out out/eu");
+    String retry = lake.alone(LoadLine.of("us/b"));
+    expectFailure(REFUSED, () -> assertThat(retry).isEmpty());
+  }
+
+  @Test
+  void partsThatFailedAtTheirCommitMayBeRetriedInAnotherNumber() throws Exception {
+    failAtCommit("a b c d --id h --parts 4");
+    String retry = lake.alone(LoadLine.of("a b c d --id h --parts 2"));
+    expectFailure(REFUSED, () -> assertThat(retry).isEmpty());
+  }
+
+  @Test
+  void aPartitionsReaderWaitsForARunThatCommitsBesideOneOfNewNames() throws Exception {
+    Lake.Run first = stallAfter("eu/a", "create .*/out/_permacode/open/.*_0_0_\\w{16}_2_.*");
+    Lake.Run second = stallAfter("eu/z", "draft .*");
+    stallAfter(first.actor, "draft .*");
+    first.actor.kill();
+    assertThat(finish(second)).isEmpty();
+    assertUnreadable("out", "has not finished");
+    expectFailure("retry-passes-with-fewer-files", () -> assertUnreadable("out/eu", "load"));
   }
 
   @Test

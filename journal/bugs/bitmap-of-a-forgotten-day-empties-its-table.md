@@ -6,8 +6,10 @@
 
 **Cause.** Any output with no files passed for a day with no rows. `forget` leaves one in four ways: a closed folder, a raised floor, a manifest that has lost its files, and an id's empty manifest.
 
-**Fix.** `bitmap` refuses input with no files if any of its folders has had some forgotten since it was last restated. It takes its note back, so the table stays readable. A table that was never made is missed.
+**Fix.** `bitmap` refuses input with no files if the last files to leave any of its folders were forgotten. It takes its note back, so the table stays readable. A table that was never made is missed.
+
+The first fix asked only about the folder's present revision. A second tester (a model) showed that restating other days raises that too. That tester also found that a refused load's note in the day failed `bitmap` sooner, so that its own note stayed.
 
 **Test.** `ForgottenTablesTest`, and the tester's script.
 
-**Cost.** Such a run reads its input's logs. A day whose hours are all either forgotten or restated to nothing is refused too. One that still has files is summed up from those, as a rolling window needs.
+**Cost.** Such a run reads its input's logs. A forgotten day is refused even once it is restated to nothing, or beside an empty hour: delete and forget its table. By a pattern, or with `--allow-incomplete`, the refused run's note stays until it is forgotten. One that still has files is summed up from those, as a rolling window needs.

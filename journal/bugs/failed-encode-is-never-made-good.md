@@ -10,4 +10,4 @@
 
 **Test.** `FloorsTest.aFailedRunIsMadeGoodWithoutThePartitionThatWasRestatedSince`.
 
-**Cost.** None.
+**Cost.** None. A run that failed before it came to commit [is still refused](sound-retries-that-are-refused.md), as in the tester's script.

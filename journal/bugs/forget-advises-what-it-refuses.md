@@ -9,6 +9,8 @@ And if a retry had left a note in a deleted hour, `forget` recorded nothing and 
 
 **Fix.** Each is an error that says to remove the folder and forget it, which closes it to late hours too.
 
+At first that held only for a lone note. A second tester (a model) got past it with `forget NOTE`, and with hours below. Now it holds wherever no run has finished.
+
 **Test.** `FloorsTest.theAdviceForAnEmptiedDayLeadsToItsBeingForgotten` and the one after it.
 
 A late hour that lands between the deletion and the `forget` [still hides the deletion](hour-leaves-no-trace.md).

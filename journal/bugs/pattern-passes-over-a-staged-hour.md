@@ -1,13 +1,15 @@
-# A pattern in S3 passed over an hour that was all in staging
+# A pattern passed over a staged hour, or read its files
 
-**Found by** a developer (a model), by reading.
+**Found by** a developer (a model), by reading, and in its other forms by an independent tester (a model).
 
-**How it showed.** With `--allow-empty`, `t/hour=*/part-*` was loaded as empty while its only files lay in `t/hour=7/_temporary`. Beside a finished hour, that one was left out with no option.
+**How it showed.** In S3, `t/hour=*/part-*` left out an hour whose files were all in `_temporary`, or still being copied. With `--allow-empty` it could pass for empty. And `t/*/*` loaded the files inside `t/_temporary/0`.
 
-**Cause.** Signs of a job were looked for only around the matches, and a pattern with none was taken for the name of a folder.
+**Cause.** Signs of a job were looked for only around the matches, and only a PATH's last name was judged.
 
-**Fix.** They are also looked for in each folder in which the pattern has found nothing.
+**Fix.** In each folder on the pattern's way, the staged partitions are matched against the rest of the pattern. A PATH inside a staging folder is refused.
 
-**Test.** `OnePictureTest.aPatternDoesNotPassOverAnHourThatIsAllInStaging`.
+The first fix refused any folder that had staged files and no match. That missed an hour which had no folder yet, and stopped `day=*/hour=23` for a job at hour 7.
 
-**Cost.** The pattern's folders are listed again. One that reaches an hour which is being written is refused until that is done. [A shell's glob](shells-glob-cannot-be-known.md) still passes over such an hour.
+**Test.** `OnePictureTest.aPatternDoesNotPassOverAnHourThatIsAllInStaging`, and the three after it.
+
+**Cost.** The pattern's folders are listed again. Files must be moved out of `_temporary` to be loaded. [A shell's glob](shells-glob-cannot-be-known.md) still passes over such an hour.

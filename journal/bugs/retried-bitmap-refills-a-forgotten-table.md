@@ -9,6 +9,8 @@ And while such a run had a note in a closed day, that passed for a folder of bit
 
 **Fix.** A closed folder takes no run but `forget`. A folder of `bitmap` or `export` is closed once all of its files are forgotten, even if it has kept its log. A note opens nothing.
 
+A second tester (a model) found two holes in that, which are mended. A failed run's note kept such a folder open. And closing one that had only lost a stray bitmap closed the days below it.
+
 **Test.** `ForgottenTablesTest`, and the tester's script.
 
 **Cost.** Making such a table again needs `forget --reopen`. One that 0.5.0 wrote is not closed if its manifest was deleted and its log kept, since that log does not name the command.

@@ -21,8 +21,11 @@ Four parts that were killed with `a b c d` were made good by two with `a b c`, s
 **Fix.** `Listings` compares what all of the retry's parts have listed in the folder with what all failed parts had. Each part lists before it looks, so the last sees all, and refuses before the commit.
 On separate disks a part sees no other, so it looks again after the commit, and refuses if its own folder lacks a file.
 
-**Test.** `NotesTest.aRetryWithAnotherNumberOfPartsNeedsAllTheirFiles` and the two after it. MISSED no longer excuses such a retry. Separate disks have no test.
+A tester (a model) found that parts which had failed before listing anything owed nothing, as only whole runs noted their PATHs. Parts now do too. That tester also had a retry refused whose parts had PATHs of their own, and it now passes.
+
+**Test.** `NotesTest.aRetryWithAnotherNumberOfPartsNeedsAllTheirFiles` and the tests after it. MISSED no longer excuses such a retry. Separate disks have no test.
 
 **Cost.** Moving a failed part's files to another machine's disk needs `forget NOTE`, and that refusal comes after the commit.
 
 A blamed file that has gone, and as many files under new names, still pass, as their good uses leave the same files. `OpenIssuesTest` has both.
+It also has the model's seed 9000200, with `adopt`: if the first run still lives, and commits beside one with all new names, only readers of `DIR` wait for it. A partition shows the second run's files, whole.

@@ -1,21 +1,21 @@
 package dev.permacode.spark;
 
-import static org.apache.spark.sql.functions.udaf;
 import static org.apache.spark.sql.types.DataTypes.BinaryType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.Catalyst;
 import dev.permacode.spark.plan.Planner;
+import dev.permacode.spark.plan.SetAggregate;
 import dev.permacode.sql.Bitmaps;
 import java.util.List;
 import java.util.function.BiFunction;
-import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.UDFRegistration;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.types.DataType;
@@ -23,7 +23,9 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.StringType;
 import org.apache.spark.unsafe.types.UTF8String;
+import scala.Option;
 import scala.runtime.AbstractFunction1;
 import scala.runtime.BoxedUnit;
 
@@ -48,11 +50,9 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
     WrittenMarks.join(spark);
     MergedMarks.join(spark);
     UDFRegistration sql = spark.udf();
-    sql.register("permacode_bitmap_agg", udaf(new SetAggregator<Long>(false), Encoders.LONG()));
-    Catalyst.checkArguments(spark, "permacode_bitmap_agg", SqlFunctions::requireIntegers);
-    sql.register("permacode_union_agg", udaf(new SetAggregator<byte[]>(false), Encoders.BINARY()));
-    sql.register(
-        "permacode_intersect_agg", udaf(new SetAggregator<byte[]>(true), Encoders.BINARY()));
+    for (SetAggregate.Kind kind : SetAggregate.Kind.values()) {
+      Catalyst.register(spark, kind.function(), given -> aggregate(kind, given));
+    }
     sql.register("permacode_and", ofTwo(Bitmaps::and), BinaryType);
     sql.register("permacode_or", ofTwo(Bitmaps::or), BinaryType);
     sql.register("permacode_andnot", ofTwo(Bitmaps::andNot), BinaryType);
@@ -79,9 +79,27 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
     return function;
   }
 
-  /** Spark would cast any other type, though a float has lost digits and text may become null. */
-  private static void requireIntegers(Expression codes) {
-    DataType type = codes.dataType();
+  private static Expression aggregate(SetAggregate.Kind kind, List<Expression> arguments) {
+    if (arguments.size() != 1) {
+      throw PermacodeException.invalid(kind.function() + " takes one argument.");
+    }
+    Expression cells = arguments.get(0);
+    DataType given = cells.dataType();
+    DataType wanted = kind == SetAggregate.Kind.BITMAP ? LongType : BinaryType;
+    if (kind == SetAggregate.Kind.BITMAP) {
+      requireIntegers(given);
+    } else if (!(given.equals(wanted)
+        || given instanceof StringType
+        || given instanceof NullType)) {
+      throw PermacodeException.invalid(
+          "Bitmaps are binary, and these are of the type %s.".formatted(given.simpleString()));
+    }
+    return new SetAggregate(
+        given.equals(wanted) ? cells : new Cast(cells, wanted, Option.empty()), kind, 0, 0);
+  }
+
+  /** A float has lost digits, and text may become null. */
+  private static void requireIntegers(DataType type) {
     if (!(type instanceof IntegralType
         || type instanceof NullType
         || (type instanceof DecimalType decimal && decimal.scale() == 0))) {

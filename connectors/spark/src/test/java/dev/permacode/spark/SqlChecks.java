@@ -79,6 +79,51 @@ class SqlChecks extends Checks {
   }
 
   @Test
+  void soIsOneThatSparkWorksOutWithoutRunningIt() {
+    rows(
+        "CREATE TEMP VIEW sets AS SELECT day, permacode_bitmap_agg(code) AS b FROM events GROUP BY day");
+    for (String set :
+        List.of("permacode_bitmap_agg(code) FROM events", "permacode_union_agg(b) FROM sets")) {
+      for (String days :
+          List.of(
+              "SELECT (SELECT %s WHERE day = u.id) AS b FROM range(4) u",
+              "SELECT l.b FROM range(4) u, LATERAL (SELECT %s WHERE day = u.id) l(b)")) {
+        String query =
+            "SELECT count(b), permacode_count(permacode_intersect_agg(b)) FROM (%s)"
+                .formatted(days.formatted(set));
+        assertThat(sorted(query)).as(query).containsExactly("[4,0]");
+      }
+    }
+    assertThat(
+            sorted(
+                """
+                SELECT permacode_bitmap_agg(code) IS NULL, count(DISTINCT day), count(DISTINCT who)
+                FROM events WHERE day > 5
+                """))
+        .containsExactly("[false,0,0]");
+  }
+
+  @Test
+  void anAggregateTakesSqlsClausesAndKeepsItsName() {
+    assertThat(
+            sorted(
+                """
+                SELECT permacode_count(permacode_bitmap_agg(DISTINCT campaign + 1)),
+                  permacode_count(permacode_bitmap_agg(campaign + 1) FILTER (WHERE campaign < 2))
+                FROM events
+                """))
+        .containsExactly("[7,2]");
+    assertThat(
+            sorted(
+                "SELECT permacode_count(permacode_bitmap_agg(id) OVER (ORDER BY id)) FROM range(1, 4)"))
+        .containsExactly("[1]", "[2]", "[3]");
+    assertThat(spark.sql("SELECT permacode_bitmap_agg(c) FROM VALUES (1) t(c)").columns())
+        .containsExactly("permacode_bitmap_agg(c)");
+    assertThatThrownBy(() -> rows("SELECT permacode_union_agg(code) FROM events"))
+        .hasStackTraceContaining("Bitmaps are binary");
+  }
+
+  @Test
   void onlyIntegersAreTakenForCodes() {
     String query =
         "SELECT permacode_count(permacode_bitmap_agg(cast(campaign + 1 AS %s))) FROM events";
@@ -187,6 +232,7 @@ class SqlChecks extends Checks {
     for (String cell :
         List.of(
             "(SELECT coalesce(max(campaign), %s) FROM events WHERE day = u.id)",
+            "(SELECT coalesce(max(campaign), (SELECT max(%s + id) FROM range(2))) FROM events WHERE day = u.id)",
             "(SELECT count(*) + %s FROM events WHERE day = u.id)",
             "(SELECT count(*) FROM events WHERE day = u.id HAVING count(*) < %s)",
             "(SELECT count_if(campaign < %s) FROM events WHERE day = u.id)",

@@ -252,6 +252,15 @@ class VerifiedChecks extends MarkChecks {
         "codes-that-nothing-tells-apart", () -> assertThatThrownBy(() -> decoded(copy)));
   }
 
+  @Test
+  void soIsOneWhoseValuesTell() throws Exception {
+    Dataset<Row> beside = mixtureCopiedBy(newlyBegun()).withColumn("id", lit("phone"));
+
+    KnownIssue.expectFailure(
+        "codes-that-nothing-tells-apart",
+        () -> assertThatThrownBy(snapshot.decode(beside, "id_code")::collectAsList));
+  }
+
   private Dataset<Row> mixtureCopiedBy(SparkSession other) {
     stored("days", List.of(ours, theirs));
     return copied(other.read().parquet(folder + "/days"));

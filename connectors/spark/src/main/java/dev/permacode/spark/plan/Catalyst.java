@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.spark.NarrowDependency;
@@ -19,7 +18,6 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
-import org.apache.spark.sql.catalyst.FunctionIdentifier;
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Ascending$;
@@ -46,7 +44,6 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.types.Metadata;
 import org.jspecify.annotations.Nullable;
-import scala.Function1;
 import scala.Option;
 import scala.collection.JavaConverters;
 import scala.collection.immutable.Seq;
@@ -203,25 +200,6 @@ public final class Catalyst {
       SparkSession spark, String name, Function<List<Expression>, Expression> builder) {
     functions(spark)
         .createOrReplaceTempFunction(name, arguments -> builder.apply(list(arguments)), "java_udf");
-  }
-
-  /** Has each resolved argument of one of the session's functions checked before Spark casts it. */
-  @SuppressWarnings("unchecked") // A builder takes a Seq.
-  public static void checkArguments(SparkSession spark, String name, Consumer<Expression> check) {
-    // Some Sparks qualify the name.
-    FunctionIdentifier identifier =
-        Catalyst.<FunctionIdentifier>list(functions(spark), "listFunction").stream()
-            .filter(function -> function.funcName().equals(name))
-            .findAny()
-            .orElseThrow();
-    Function1<?, Expression> builder = functions(spark).lookupFunctionBuilder(identifier).get();
-    register(
-        spark,
-        name,
-        arguments -> {
-          arguments.forEach(check);
-          return ((Function1<Object, Expression>) builder).apply(seq(arguments));
-        });
   }
 
   private static FunctionRegistry functions(SparkSession spark) {

@@ -51,8 +51,11 @@ final class LookupNodes extends Rule<LogicalPlan> {
                 : rule.apply(child));
   }
 
+  /**
+   * Spark 4 doesn't first optimise even an uncorrelated one, if it is in a correlated aggregate.
+   */
   private Expression inSubqueries(Expression cells) {
-    return cells instanceof SubqueryExpression subquery && subquery.isCorrelated()
+    return cells instanceof SubqueryExpression subquery
         ? subquery.withNewPlan(apply(subquery.plan()))
         : cells.mapChildren(this::inSubqueries);
   }

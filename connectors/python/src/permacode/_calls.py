@@ -1,5 +1,6 @@
 """The Flight call, and its retries."""
 
+import math
 import os
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -16,6 +17,7 @@ _BATCH_BYTES = 1 << 20
 _LEAST_BYTES_TO_SPREAD = 8 << 20
 _LONGEST_PAUSE_SECONDS = 2.0
 _SILENCE_MILLIS = 20_000
+_LACKING_RIGHTS = ("role", "only for these dictionaries", "--no-decode")
 
 
 @cache
@@ -73,7 +75,7 @@ class Caller:
         if _is_worth_spreading(batches):
             clients = self.clients
             _let_malloc_keep_buffers()
-        deadline = time.monotonic() + self.retry_seconds
+        deadline = math.inf
         pause = 0.1
         may_have_committed = False
         while True:
@@ -85,6 +87,7 @@ class Caller:
                 continue
             except FAILURES as failure:
                 error = translate(failure)
+                deadline = min(deadline, time.monotonic() + self.retry_seconds)
                 may_have_committed |= attempt.asked_to_commit and not _is_refusal(error)
                 if not isinstance(error, Unavailable) or time.monotonic() + pause > deadline:
                     if may_have_committed:
@@ -104,9 +107,9 @@ def _let_malloc_keep_buffers() -> None:
 
 
 def _is_refusal(error: Error) -> bool:
-    # A role is checked before the load, but a credential can also expire after it.
-    lacks_role = isinstance(error, Denied) and "role" in str(error)
-    return lacks_role or isinstance(error, Refused | NotFound)
+    # Rights are checked before the load, but a credential can also expire after it.
+    lacks_right = isinstance(error, Denied) and any(it in str(error) for it in _LACKING_RIGHTS)
+    return lacks_right or isinstance(error, Refused | NotFound)
 
 
 def _halved(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:

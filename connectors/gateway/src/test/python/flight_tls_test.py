@@ -4,6 +4,7 @@ import os
 import unittest
 from pathlib import Path
 
+import permacode
 import pyarrow as pa
 from flight_caller import connect, report, rows, stream
 from pyarrow import flight
@@ -26,6 +27,13 @@ class Roles(unittest.TestCase):
         encoded = self.call(connect(reader), "encode", ["ann"])
         self.assertEqual((rows(encoded), report(encoded)["version"]), (rows(loaded), "1"))
         self.assertEqual(rows(self.call(connect(reader), "decode", rows(loaded))), ["ann"])
+
+    def test_a_load_beyond_its_credentials_limits_is_denied(self) -> None:
+        url, credential = os.environ["FLIGHT"], CREDENTIALS / "limited.pem"
+        gateway = self.enterContext(permacode.connect(url, credential=credential))
+        for _ in range(10):
+            with self.assertRaisesRegex(permacode.Denied, "only for these"):
+                gateway.dictionary("flight").load(pa.table({"u": ["stray"]}), "u")
 
     def test_nothing_is_served_without_this_clusters_credential(self) -> None:
         url = os.environ["FLIGHT"]

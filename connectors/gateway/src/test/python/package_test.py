@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import socket
 import socketserver
+import time
 import unittest
 from contextlib import suppress
 from itertools import cycle
@@ -29,9 +30,10 @@ USERS = ["ann", None, "bob", "ann"]
 class ForgetfulRelay(flight.FlightServerBase):  # type: ignore[misc]
     """Passes each load on, and loses the answers of the first few."""
 
-    def __init__(self, losses: int) -> None:
+    def __init__(self, losses: int, seconds_to_lose: float = 0) -> None:
         super().__init__("grpc://127.0.0.1:0")
         self.losses = losses
+        self.seconds_to_lose = seconds_to_lose
 
     def do_exchange(self, context: Any, descriptor: Any, reader: Any, writer: Any) -> None:
         rows = pa.Table.from_batches([chunk.data for chunk in reader if chunk.data is not None])
@@ -42,6 +44,7 @@ class ForgetfulRelay(flight.FlightServerBase):  # type: ignore[misc]
         answer = flight_caller.finish(onward, back)
         self.losses -= 1
         if self.losses >= 0:
+            time.sleep(self.seconds_to_lose)
             raise flight.FlightUnavailableError("The answer was lost.")
         writer.begin(answer.schema)
         writer.write_table(answer)
@@ -176,6 +179,12 @@ class Package(unittest.TestCase):
         loaded = users.load(table, "u")
         balancer.silenced = set(balancer.sources)
         self.assertEqual(users.encode(table, "u").table, loaded.table)
+
+    def test_a_call_that_has_run_for_long_is_still_tried_again(self) -> None:
+        with ForgetfulRelay(losses=1, seconds_to_lose=5) as relay:
+            gateway = permacode.connect(f"grpc://127.0.0.1:{relay.port}", retry_seconds=5)
+            loaded = gateway.dictionary(self.users.name).load(pa.table({"u": USERS}), "u")
+        self.assertEqual(loaded.version, 1)
 
     def test_a_load_whose_answer_is_lost_commits_once(self) -> None:
         table = pa.table({"u": USERS})

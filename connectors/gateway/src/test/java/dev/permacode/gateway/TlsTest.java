@@ -29,6 +29,15 @@ final class TlsTest {
     cli.run("credential", "init", "--dir", folder.resolve("other")).succeeded();
     foreign = folder.resolve("other/admin.pem");
     cli.run("credential", "issue", "leaked", "--role", "load", "--dir", credentials).succeeded();
+    cli.run(
+            "credential",
+            "issue",
+            "limited",
+            "--role=load",
+            "--dictionary=other",
+            "--dir",
+            credentials)
+        .succeeded();
     Files.copy(pem("leaked"), pem("stolen"));
     cli.run("credential", "withdraw", "leaked", "--dir", credentials).succeeded();
     gateway = TestGateway.start(cli, "--credential", pem("node"));

@@ -69,7 +69,7 @@ final class OtherEnginesTest extends Workbench {
           .succeeded();
     }
     cli.run("export", "campaign", "--version", 1, "--out", "labels/1").succeeded();
-    cli.run("export", "campaign", "--since", 1, "--out", "labels/2").succeeded();
+    cli.run("export", "campaign", "--since=1", "--version=2", "--out", "labels/2").succeeded();
     Page page = Page.read("docs/sql.md");
     assertThat(duckDb(page.section("DuckDB").examples("sql").getFirst()))
         .hasLineCount(7)

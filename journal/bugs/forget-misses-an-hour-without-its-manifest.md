@@ -1,11 +1,15 @@
-# `forget DIR` misses an hour that expired with its manifest
+# `forget DIR` missed an hour that expired with its manifest
 
-**Open. Found by** an independent tester (a model). 0.5.0 has it too.
+**Found by** an independent tester (a model). 0.5.0 has it too.
 
-**How it shows.** Hours share a folder by `--append --id`. One's files and manifest are deleted, and `forget DIR` says that it forgot 0 files. A retry brings the hour back. If no rows are left, `bitmap` takes the folder for empty.
+**How it showed.** Hours shared a folder by `--append --id`. One's files and manifest were deleted, and `forget DIR` forgot 0 files. A retry brought the hour back.
 
-**Cause.** `Deletions` knows only the present manifests, and the last entry's. [`forget DIR --id X`](forget-id-without-its-manifest-ends-nothing.md) reads the whole log, and works.
+**Cause.** `Deletions` knew only the present manifests, and the last entry's.
 
-**No fix was tried.** The log has the evidence: a manifest that it has published, that no later entry has deleted, and that is not there.
+**Fix.** It also forgets the absent files of any manifest that the log has published and not deleted, and that is not there.
 
-**Test.** `OpenIssuesTest.forgettingAFolderCoversAnHourThatExpiredWithItsManifest` is expected to fail.
+**Test.** `FloorsTest.soIsItWhenOnlyItsFolderIsNamed`.
+
+**Cost.** `forget` reads each folder's whole log.
+
+**Open.** The log does not name an adopted hour's files, which need [`--id`](forget-id-without-its-manifest-ends-nothing.md). A test in `AdoptionTest` is expected to fail.

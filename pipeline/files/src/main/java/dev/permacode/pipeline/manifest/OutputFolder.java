@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -178,6 +179,21 @@ public record OutputFolder(Location location) {
         .filter(name -> name.idDigest().startsWith(idDigest))
         .mapToLong(ManifestName::revision)
         .reduce(0, Math::max);
+  }
+
+  /**
+   * The files of each manifest that its log has published and not deleted. It reads every entry.
+   */
+  public Map<String, Set<String>> filesByLog() throws IOException {
+    Map<String, Set<String>> files = new TreeMap<>();
+    for (long number : numbers()) {
+      LogEntry entry = entry(number);
+      entry.delete().forEach(files::remove);
+      for (String manifest : entry.manifests().keySet()) {
+        files.computeIfAbsent(manifest, _ -> new TreeSet<>()).addAll(entry.files().keySet());
+      }
+    }
+    return files;
   }
 
   /** Those that its log has published. It reads every entry. */

@@ -202,6 +202,10 @@ final class Deletions {
         Published.absent(
             folder.location(),
             namesIn(all).filter(name -> file == null || file.equals(name)).collect(toSet()));
+    if (file == null && !all.isEmpty()) {
+      files = new TreeSet<>(files);
+      files.addAll(goneWithTheirManifests(folder, state, all.keySet()));
+    }
     Set<String> lost = new TreeSet<>();
     for (var each : state.lostManifests().entrySet()) {
       Set<String> names = each.getValue().files();
@@ -225,6 +229,24 @@ final class Deletions {
                 && namesIn(all).allMatch(files::contains)
                 && awaitsAPart(folder, all.values());
     return new Gone(all, files, lost, file == null && isAll);
+  }
+
+  /** As an hour's files expire by age, beside later hours'. */
+  private static Set<String> goneWithTheirManifests(
+      OutputFolder folder, LogEntry.State state, Set<ManifestName> present) throws IOException {
+    Set<String> names = new TreeSet<>();
+    folder
+        .filesByLog()
+        .forEach(
+            (manifest, files) -> {
+              ManifestName name = ManifestName.parse(manifest);
+              if (name != null && name.revision() >= state.floor() && !present.contains(name)) {
+                names.addAll(files);
+              }
+            });
+    names.removeIf(name -> OutputFolder.isBookkeeping(name) || state.hasLost(name));
+    folder.retiredAmong(names).forEach(names::remove);
+    return Published.absent(folder.location(), names);
   }
 
   /** As the {@code forget} of 0.5.0 left it. */

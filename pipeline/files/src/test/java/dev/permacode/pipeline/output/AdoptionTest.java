@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.pipeline.manifest.Revision;
+import dev.permacode.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -109,6 +111,18 @@ final class AdoptionTest extends OneLake {
           assertHolds("c eu/b=y eu/l");
           return lives;
         });
+  }
+
+  @Test
+  void forgettingAFolderCoversAnAdoptedHourThatExpiredWithItsManifest() throws Exception {
+    earlierLoad("g", "a");
+    adopt();
+    load("b --id h --append");
+    List.of("out/a.", "out/_permacode-" + new Revision("g", 1).idDigest()).forEach(this::delete);
+    var _ = forgetting.deleted(lake.at("out"));
+    String retry = lake.alone(LoadLine.of("a --id g --append"));
+    KnownIssue.expectFailure(
+        "forget-misses-an-hour-without-its-manifest", () -> assertThat(retry).isNotEmpty());
   }
 
   @Test

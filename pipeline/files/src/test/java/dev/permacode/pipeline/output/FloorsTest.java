@@ -233,6 +233,20 @@ final class FloorsTest extends OneLake {
   }
 
   @Test
+  void soIsItWhenOnlyItsFolderIsNamed() throws IOException {
+    load("a --id g --append");
+    load("b --id h --append");
+    load("c --id i --append");
+    load("d --id i --append --revision 2");
+    List.of("out/a.", "out/_permacode-" + new Revision("g", 1).idDigest()).forEach(this::delete);
+    assertThat(forgetting.deleted(lake.at("out"))).isOne();
+    assertThat(forgetting.deleted(lake.at("out"))).isZero();
+    refuse("a --id g --append", "forgotten");
+    load("e --id j --append");
+    assertHolds("b d e");
+  }
+
+  @Test
   void aRestatedDayDoesNotEmptyAnHourThatHasOnlyBegun() throws IOException {
     load("us/a");
     Lake.Run hour = stallAfter("b --out out/eu", "create .*/open/.*_-2_.*");

@@ -67,18 +67,6 @@ final class OpenIssuesTest extends OneLake {
   }
 
   @Test
-  void forgettingAFolderCoversAnHourThatExpiredWithItsManifest() throws Exception {
-    load("a --id g --append");
-    List<String> ofHour = List.copyOf(store.objects.keySet());
-    load("b --id h --append");
-    ofHour.stream().filter(key -> !key.contains("/_permacode/")).forEach(store.objects::remove);
-    var _ = forgetting.deleted(lake.at("out"));
-    String retry = lake.alone(LoadLine.of("a --id g --append"));
-    expectFailure(
-        "forget-misses-an-hour-without-its-manifest", () -> assertThat(retry).isNotEmpty());
-  }
-
-  @Test
   void aRunThatFailedBeforeItsCommitIsMadeGoodWithoutARestatedPartition() throws Exception {
     stallAfter("eu/a us/b", "create .*/us/_permacode/open/.*").actor.kill();
     load("c --revision 2 --out out/eu");

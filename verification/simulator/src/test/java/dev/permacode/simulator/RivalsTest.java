@@ -371,6 +371,21 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
+  void aClusterWhoseOnlyDictionaryHasMovedAwayCanCreateAnother() {
+    call(it -> it.drop("other"));
+    standby.call(it -> it.resume(IDS, 2));
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+    call(Permacode::status);
+
+    create("fresh");
+    call(it -> it.resume("fresh", 0));
+
+    assertThat(load("fresh", "x")).isEqualTo(1);
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    assertThat(loadIntoTheRestore("date")).isEqualTo(4);
+  }
+
+  @Test
   void theLaterResumeKeepsItsTurnThroughARestart() {
     standby.call(it -> it.resume(IDS, 2));
     call(it -> it.resume(IDS, 2));

@@ -57,6 +57,7 @@ final class Creations {
       // It would be lost if the newest folders were put back, so some resume must come first.
       stopped.stream()
           .filter(layout -> witness.fork(layout.spec().id()).isEmpty())
+          .filter(layout -> !witness.goesOnElsewhere(layout.spec()))
           .filter(new Resumptions(office, pulses)::isPossible)
           .forEach(layout -> catalog.refuseIfClosed(layout.spec().id()));
       if (wanted.firstCode() >= Lineage.CODE_LIMIT) {

@@ -294,6 +294,12 @@ final class WitnessKeeper {
     return round.fork(dictionary);
   }
 
+  /** By the last check: whether a resume of it would stop another cluster's. */
+  boolean goesOnElsewhere(DictionarySpec spec) {
+    return round.successors().stream()
+        .anyMatch(it -> it.origin() == spec.origin() && !it.isDropped());
+  }
+
   /** By the last check: the last of each of its histories. */
   List<AlteredRule> rulesOf(DictionarySpec spec) {
     return Stream.concat(

@@ -8,6 +8,6 @@
 
 **Fix.** It reads them for their checksums first.
 
-**Test.** `PublishingTest.aRerunThatHasLostItsDraftsDoesNotVouchForADamagedFile`.
+**Test.** `PublishingTest.aRerunThatHasLostItsDraftsDoesNotVouchForADamagedFile`. The tester's script can't go on, as readers no longer wait for a replay and so name no note. With the note taken from the folder, the run exits with 3.
 
 **Cost.** None.

@@ -36,7 +36,10 @@ final class WitnessPlants {
           new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
-              new Edit(ROUND, "entryAfter(apart, lost)", "entryAfter(apart, List.of())")),
+              new Edit(
+                  ROUND,
+                  "entryAfter(apart, lost, rivals)",
+                  "entryAfter(apart, List.of(), rivals)")),
           new Plant(
               "a catalog that is not vouched for abandons a load",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",
@@ -56,7 +59,7 @@ final class WitnessPlants {
           new Plant(
               "a forked dictionary's head is written to the witness",
               "test WitnessTest theResumeOfAnotherDictionaryConfirmsNoFork",
-              new Edit(ROUND, "fork(it.dictionary()).isEmpty()).toList()", "true).toList()")),
+              new Edit(ROUND, "fork(it.dictionary()).isEmpty()).map(", "true).map(")),
           new Plant(
               "a lost rename goes unnoticed",
               "test HousekeepingTest aRestoreFromBeforeASwapOfNamesStopsLoads",

@@ -16,6 +16,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Faults that leave the very bytes of a sound file. Each test first shows that, so whatever refused
@@ -112,6 +114,26 @@ final class SameBytesTest extends Workbench {
     run("decode", "ours.parquet", "--column=id_code", "--out=right").succeeded();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"uuid | unhex(md5(i::VARCHAR))", "integer | i::DOUBLE"})
+  void ourCodesPassBesideCellsThatOnlyTheirLoadsOwnKindReads(String kind, String cell)
+      throws Exception {
+    duckDb(
+        "COPY (SELECT %s AS id FROM range(30) t(i)) TO '%s/ids.parquet'".formatted(cell, folder));
+    run("load", "ids.parquet", "--as", kind, "--out=coded").succeeded();
+    Files.copy(folder.resolve("coded/ids.parquet"), folder.resolve("copy.parquet"));
+    run("decode", "copy.parquet", "--column=id_code", "--out=values").succeeded();
+
+    duckDb(
+        "COPY (SELECT id, 31 - id_code AS id_code FROM '%s/copy.parquet') TO '%s/wrong.parquet'"
+            .formatted(folder, folder));
+    cli.inShell("cat wrong.parquet | \"$@\"")
+        .run("decode", dictionary, "-", "--format=parquet", "--column=id_code", "--out=wrong")
+        .failed(1, "row 1");
+  }
+
   @Test
   void ourCodesPassBesideValuesThatAreRespelledBlankErasedOrAbsent() throws Exception {
     String id = "0A1B2C3D-0000-4000-8000-00000000000F";
@@ -177,12 +199,16 @@ final class SameBytesTest extends Workbench {
   }
 
   private String parquetOf(String... ids) throws Exception {
+    duckDb(
+        "COPY (SELECT unnest(['%s']) AS id) TO '%s/ids.parquet' (COMPRESSION uncompressed)"
+            .formatted(String.join("', '", ids), folder));
+    return "ids.parquet";
+  }
+
+  private static void duckDb(String command) throws Exception {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
-      statement.execute(
-          "COPY (SELECT unnest(['%s']) AS id) TO '%s/ids.parquet' (COMPRESSION uncompressed)"
-              .formatted(String.join("', '", ids), folder));
+      statement.execute(command);
     }
-    return "ids.parquet";
   }
 }

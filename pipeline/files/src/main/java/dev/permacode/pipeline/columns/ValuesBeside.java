@@ -4,17 +4,20 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Cursor;
+import dev.permacode.formats.Framing;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,11 +36,11 @@ public final class ValuesBeside {
   private static final int BATCH_BYTES = 1 << 20;
 
   private final Snapshot snapshot;
-  private final ReadOptions options;
+  private final Framing framing;
 
   public ValuesBeside(Snapshot snapshot, ReadOptions ofCodes) {
     this.snapshot = snapshot;
-    options = new ReadOptions(ofCodes.framing(), () -> snapshot.rule().kind(), true);
+    framing = ofCodes.framing();
   }
 
   public void check(List<Column> files) throws IOException, InterruptedException {
@@ -53,8 +56,7 @@ public final class ValuesBeside {
     String beside = name.substring(0, name.length() - SUFFIX.length());
     OptionalLong wrongRow;
     try {
-      Column values = Column.open(List.of(codes.file()), beside, options).getFirst();
-      wrongRow = firstWrongRow(values, codes);
+      wrongRow = firstWrongRow(beside, codes);
     } catch (PermacodeException unread) {
       unread.rethrowUnless(PermacodeException.Kind.INVALID);
       if (Columns.isAboutAMissingOne(unread)) {
@@ -73,7 +75,7 @@ public final class ValuesBeside {
           .invalid(
               "row " + (wrongRow.getAsLong() + 1),
               ("%s is not the code of this row's %s in %s, so it may be from another dictionary or history."
-                      + " If you know that they are the same, use --assume-same.")
+                      + " Give the options that it was loaded with, such as --encoding. If you know that they are the same, use --assume-same.")
                   .formatted(name, beside, snapshot));
     }
   }
@@ -85,6 +87,25 @@ public final class ValuesBeside {
         while (batches.next() != null) {}
       }
     }
+  }
+
+  /** A load's own {@code --as integer} takes floats, which no other kind reads. */
+  private OptionalLong firstWrongRow(String beside, Column codes)
+      throws IOException, InterruptedException {
+    try {
+      return firstWrongRow(open(beside, codes, snapshot.rule().kind()), codes);
+    } catch (PermacodeException unread) {
+      if (unread.kind() != PermacodeException.Kind.INVALID || Columns.isAboutAMissingOne(unread)) {
+        throw unread;
+      }
+      return firstWrongRow(open(beside, codes, ValueKind.INTEGER), codes);
+    }
+  }
+
+  private Column open(String beside, Column codes, ValueKind kind)
+      throws IOException, InterruptedException {
+    return Column.open(List.of(codes.file()), beside, new ReadOptions(framing, () -> kind, true))
+        .getFirst();
   }
 
   private OptionalLong firstWrongRow(Column values, Column codes) {
@@ -128,10 +149,8 @@ public final class ValuesBeside {
       Strings stored =
           snapshot.decode(new Codes(IntStream.of(rows).mapToLong(row -> given[row]).toArray()));
       for (int i = 0; i < rows.length; i++) {
-        String value = stored.text(i);
-        if (value != null
-            && !stored.equal(i, cells, rows[i])
-            && !spellOneId(value, Objects.requireNonNull(cells.text(rows[i])))) {
+        if (!stored.isNull(i)
+            && Collections.disjoint(idsIn(Cells.of(stored, i)), idsIn(Cells.of(cells, rows[i])))) {
           return rows[i];
         }
       }
@@ -139,13 +158,11 @@ public final class ValuesBeside {
     return -1;
   }
 
-  /** The load that gave the code may have had its own {@code --as}. */
-  private static boolean spellOneId(String one, String other) {
-    return Stream.of(ValueKind.values())
-        .filter(kind -> kind != ValueKind.BYTES)
-        .anyMatch(
-            kind ->
-                kind.canonical(one).isPresent()
-                    && kind.canonical(one).equals(kind.canonical(other)));
+  /** By any kind, since the load that gave the code may have had its own {@code --as}. */
+  private static List<String> idsIn(String cell) {
+    return Stream.concat(
+            Stream.of(ValueKind.values()).flatMap(kind -> kind.canonical(cell).stream()),
+            Stream.of(cell).filter(raw -> raw.length() == Uuids.BYTES).map(Uuids::ofRaw))
+        .toList();
   }
 }

@@ -6,9 +6,10 @@
 - **Fix:** None has been tried. The check stays, since without it such a merge is counted wrongly in silence.
 - **Test:** `MergeChecks.groupsThatKeepTwoDictionariesApartAreCounted` is expected to fail.
 
-Two other checks also refuse more than they must. Each has a test in `VouchChecks` that is expected to fail, and neither has had a fix tried.
+Other checks also refuse more than they must. Each has a test in `VouchChecks` or `MergeChecks` that is expected to fail, and none has had a fix tried.
 
 | Refused | Why | Meanwhile |
 |---|---|---|
 | A load of text that `get_json_object` takes out of JSON which also holds codes | [The check of loads](spark-loads-codes-as-text.md) can't follow one field through text. | Use `exact`. |
+| A running union (`OVER`) that Spark has written, beside marked sets or in a decode | The trace ends at a window, so it gets no mark. | Use `assumeSame` or `--assume-same`. |
 | A decode of a cached frame whose file has been deleted | [The file's mark](spark-checks-marks-only-once.md) can no longer be read. | Keep the file until the frame is done with. |

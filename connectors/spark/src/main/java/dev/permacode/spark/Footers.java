@@ -147,9 +147,15 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
                 .formatted(file, log.get()));
       }
       marks.forEach(mark -> found.put(mark, listed.path()));
-      long size = Mark.latest(marks).orElseThrow().vouchesUpTo();
-      long highest = checksCodes && !holdsSets(reader) ? HighestCode.in(reader, column) : 0;
-      if (highest <= size) {
+      Mark latest = Mark.latest(marks).orElseThrow();
+      long size = latest.vouchesUpTo();
+      boolean readsCodes = checksCodes && !holdsSets(reader);
+      long highest = readsCodes ? HighestCode.in(reader, column) : 0;
+      boolean isDisowned =
+          !readsCodes
+              && latest.equals(Mark.ofNoCode(latest.dictionary()))
+              && !HighestCode.hasOnlyNulls(reader, column);
+      if (highest <= size && !isDisowned) {
         return Optional.empty();
       }
       return Optional.of(

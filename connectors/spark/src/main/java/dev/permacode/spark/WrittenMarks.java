@@ -84,13 +84,15 @@ final class WrittenMarks implements WrittenColumns.Correction {
     boolean looksLikeSets =
         looksLikeCodes(sets)
             || sets.columns().stream().anyMatch(it -> it.name().equalsIgnoreCase("bitmap"));
-    if (!looksLikeSets || !sets.breaks().isEmpty()) {
+    boolean assumesSame = Target.assumesSame(SparkSession.active());
+    if (!looksLikeSets || !(assumesSame || sets.breaks().isEmpty())) {
       return Optional.empty();
     }
     Evidence evidence = Evidence.of(sets);
+    List<String> caveats = new ArrayList<>(assumesSame ? List.of() : evidence.caveats());
     return evidence.marks().isEmpty()
         ? Optional.empty()
-        : merged(evidence.marks(), evidence.caveats()).filter(mark -> evidence.caveats().isEmpty());
+        : merged(evidence.marks(), caveats).filter(mark -> caveats.isEmpty());
   }
 
   /** Other columns are worth no job. A declared schema has no mark, so the name counts too. */

@@ -85,7 +85,8 @@ class MergeChecks extends Checks {
   }
 
   @Test
-  void setsWithNoMarkAreMergedWithMarkedOnesOnlyOnTheUsersWord(@TempDir Path folder) {
+  void setsWithNoMarkAreMergedWithMarkedOnesOnlyOnTheUsersWord(@TempDir Path folder)
+      throws Exception {
     users()
         .load(spark.sql("SELECT 'ann' AS id"), "id")
         .frame()
@@ -100,6 +101,48 @@ class MergeChecks extends Checks {
     assertThat(spark.sql(count + " WHERE day = 2").head().getLong(0)).isOne();
     spark.conf().set("spark.permacode.assumeSame", true);
     assertThat(spark.sql(count).head().getLong(0)).isOne();
+    spark.sql("SELECT bitmap FROM days").write().parquet(folder + "/all");
+    assertThat(command(0, "decode", plain.name(), folder + "/all", "--out=-")).contains("ann");
+  }
+
+  @Test
+  void setsWhoseMarkVouchesForNoCodeAreNotMerged(@TempDir Path folder) throws Exception {
+    for (String kind : List.of("users", "devices")) {
+      SparkDictionary.open(spark, client.create(kind + plain.name()).name())
+          .load(spark.sql("SELECT 'ann' AS id"), "id")
+          .frame()
+          .selectExpr("permacode_bitmap_agg(id_code) AS bitmap")
+          .write()
+          .parquet(folder + "/" + kind);
+    }
+    var users = spark.read().parquet(folder + "/users");
+    users.union(spark.read().parquet(folder + "/devices")).write().parquet(folder + "/mixed");
+    var mixed = spark.read().parquet(folder + "/mixed");
+    mixed.createOrReplaceTempView("mixed");
+    mixed.union(users).createOrReplaceTempView("more");
+
+    assertAll(
+        refused(
+            "vouches for no code",
+            "SELECT permacode_union_agg(bitmap) FROM mixed",
+            "SELECT permacode_union_agg(bitmap) FROM more"));
+    spark.table("more").write().parquet(folder + "/copy");
+    assertThat(command(1, "decode", "users" + plain.name(), folder + "/copy", "--out=-"))
+        .contains("vouches for no code");
+  }
+
+  @Test
+  void aRunningUnionOfVerifiedSetsIsWrittenWithAMark(@TempDir Path folder) throws Exception {
+    users()
+        .load(spark.sql("SELECT 'ann' AS id"), "id")
+        .frame()
+        .selectExpr("permacode_bitmap_agg(id_code) AS bitmap")
+        .selectExpr("permacode_union_agg(bitmap) OVER () AS bitmap")
+        .write()
+        .parquet(folder + "/total");
+    KnownIssue.expectFailure(
+        "spark-refuses-sets-that-it-keeps-apart",
+        () -> command(0, "decode", plain.name(), folder + "/total", "--out=-"));
   }
 
   @Test

@@ -214,10 +214,10 @@ Each `cli/src/test/stored/format-*` is three stopped nodes. It has merged and st
 colliding hashes, codes above 2^32, a snapshot and a log tail; a table with codes from both dictionaries, and its bitmaps; and
 `answers.json`, whose codes come from the tests' model. From format 2 on, there are also altered dictionaries with retired codes.
 `format-3-0.4.0` adds `outputs/jobs`: finished, restated, appended, partitioned, shared and unfinished folders, with their inputs.
-`format-4` adds an import, an erasure, a backup, a table of bitmaps and sealed versions. `format-4-0.5.0`, which 78d2137f wrote, adds its witness, and two imports that are still held.
+`format-4` adds an import, an erasure, a backup, a table of bitmaps and sealed versions. `format-4-0.5.0`, which 78d2137f wrote, adds its witness, and two imports that are still held. `format-5` has the same, from 0.6.0.
 `StoredClusterTest` copies every `format-*` there, starts it on free ports, reads
 each version both ways, verifies every replica, and loads more. Never change one. To add one, with ports 64210 to 64212 free:
 
 ```sh
-./mvnw -pl cli -am package -Dtest=MakeStoredCluster -Dsurefire.failIfNoSpecifiedTests=false -Dformat=4
+./mvnw -pl cli -am package -Dtest=MakeStoredCluster -Dsurefire.failIfNoSpecifiedTests=false -Dformat=5
 ```

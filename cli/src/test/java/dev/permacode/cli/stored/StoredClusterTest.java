@@ -126,7 +126,7 @@ final class StoredClusterTest extends StoredClusterBench {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2", "3", "3-0.4.0", "4", "4-0.5.0"})
+  @ValueSource(strings = {"2", "3", "3-0.4.0", "4", "4-0.5.0", "5"})
   void kindsAndRetiredCodesStillHold(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
@@ -179,7 +179,7 @@ final class StoredClusterTest extends StoredClusterBench {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"4", "4-0.5.0"})
+  @ValueSource(strings = {"4", "4-0.5.0", "5"})
   void whatFormat4AddedStillHolds(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
@@ -212,9 +212,10 @@ final class StoredClusterTest extends StoredClusterBench {
         == 0;
   }
 
-  @Test
-  void itsWitnessHoldsAndErasuresOutlastAnUpgradeAndARestart() throws Exception {
-    StoredCluster stored = StoredCluster.ofFormat("4-0.5.0");
+  @ParameterizedTest
+  @ValueSource(strings = {"4-0.5.0", "5"})
+  void itsWitnessHoldsAndErasuresOutlastAnUpgradeAndARestart(String format) throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
@@ -224,7 +225,7 @@ final class StoredClusterTest extends StoredClusterBench {
           .hasSize(9);
       start(stored, cluster);
       Cli cli = cliOf(cluster);
-      assertThat(hasAPrefixInPlainText(cluster)).isTrue();
+      assertThat(hasAPrefixInPlainText(cluster)).isEqualTo(stored.format() == 4);
       assertThat(cli.run("upgrade").succeeded().out()).contains("level " + FormatLevel.newest());
       Cli.waitUntil(() -> !hasAPrefixInPlainText(cluster));
       cluster.stop().succeeded();

@@ -128,14 +128,14 @@ The first five checks of the table before are indeed back, by reading. So are `A
 Two promises are narrower. A client works with the next release's nodes only "unless the changelog says otherwise", since 0.5.0's `backup` may fail after `upgrade`.
 And fewer than 1,024 loads may be open [on small nodes](loads-in-many-dictionaries-swamp-a-node.md). `docs/promises.md` only lost an exception.
 
-After that reading, with no second reader:
+After that reading:
 
 - The plant "a filter's blocks are read unchecked" survived at 8f121637. `CachedPairsTest.flippedBitsInAFilterHideNoString` now repeats its unchanged round eight times, which catches it.
 - A message of several lines made seed 7's trace differ from its printed form. The trace now gives each event one line, and the test is unchanged.
 
 ## The checks that were not approved
 
-These changes await a second reader.
+[The verdicts](#a-second-reading-of-those-mends) follow.
 
 | Check | Now |
 |---|---|
@@ -145,3 +145,29 @@ These changes await a second reader.
 | The script of loads in many dictionaries | It is back, with the same loads. It had allowed refusals, and now all 512 must commit. So it waits for up to 380 s, where it had 270. |
 | The script of small dictionaries | It goes on after `create` refuses for want of heap. Any other failure is a fault, and at least 20 must be accepted. |
 | `FullNodesTest` keeps half a file's room free until the fourth node is added | The set-up was wrong, and failed on 3 seeds of 60, seed 2 among them. A holder with two files merged the smaller, on a simulated disk that gave no room back for deleted files. It was then full, and gave up its large file before the test was watching. Now 60 of 60 pass, with the same assertions, and its three plants are caught. |
+
+## A second reading of those mends
+
+A second reader (a model) judged them, and the changes after abc26198 through b76a17b3. The runs were at 7cacca87.
+
+| Change | What was run | Verdict |
+|---|---|---|
+| `SlowDisksTest` on seeds 1 to 20, `SlowHours`, `OneTest` | The test, and its three plants, which are caught | Stricter. Limits and set-up are the same. |
+| Its expected failure is deleted (e1e65fe7) | The small load on seeds 21 to 60, which the deleted test also searched | **Less strict, and not approved.** Seed 47 still gives two strikes for one hung disk, so [the bug](stragglers-are-misjudged.md) is rarer, and not gone. |
+| `ByteSweep` and "verify reads the cache" | The plant, caught at point 66 | Stricter. Every old harm is kept. |
+| `StragglersTest` | The test | Stricter |
+| The script of loads in many dictionaries | It passed in 187 s | Stricter on outcomes. The longer wait is only the script's: the loads' own timeouts are the same. |
+| The script of small dictionaries | It passed with 24 accepted | Stricter |
+| `FullNodesTest`'s set-up (294aed1d) | Seeds 1 to 20 in both forms, and its three plants, which are caught | The set-up was wrong. The old form fails on 3, 11 and 13, each with a disk that has no room after deleting 2.4 MB. The new one passes. |
+| `CachedPairsTest`'s eight rounds (c41c931c) | The test, and its plant, which is caught | Stricter. The first round is the old test. |
+| `World.log` gives an event one line (c41c931c) | Read only | As strict. Only the trace's text changes. |
+| Four plants must fall to the storms too (12d7705e) | The two of R4, caught at seeds 40 and 29. The search for the others was not finished. | Stricter. Their scripts must still catch them. |
+| `Promises.hasAllListed` | Read only | Stricter: a changed number of parts no longer excuses a retry. |
+| `SameBytesTest`, `VerifiedChecks`, `FloorsTest`, `LossAfterResumeTest`, `WitnessMemoryTest`, `RivalsTest` | Read only | Stricter: more cases, or an expected failure must now pass. |
+| `ForgottenTablesTest` fills a forgotten day again before restating it to nothing (5aaf2800) | Read only | It follows a fix, and a new test requires that a restatement of other days leaves the day forgotten. |
+| `StoredClusterTest`, `ImportAndEraseTest`, `OpenIssuesTest`, `WitnessPlants`, `SimWitness`, `Drive`, and the other tests | Read only | As strict. Code moved, follows a signature, or adds cases. |
+
+**Promises since 78d2137f.** `docs/promises.md` only lost two exceptions. The exception to pinned reads in `docs/history.md` was taken out again (ea874220). `docs/erasing.md` is narrower in three places:
+
+- Erasures are [refused in the end](large-erasures-fill-the-heap.md), and [a lost one stops every decode](lost-erasure-stops-pinned-decodes.md). Both are known issues, with tests.
+- "What remains" now lists digests of prefixes and domains, which confirm a guess with no seed. They are what [a fix](erased-name-stays-in-the-catalog.md) left of a leak in plain text, and no known issue lists them.

@@ -92,7 +92,7 @@ Seeds with several dictionaries had skipped the drills and the check of freed sp
 | `FailedNodesTest` | It heals first, and requires every node within one of its share, with no move left. |
 | `OddReplicaDrill` | It counts rounds apart before and after `prepare` returns, and excuses none. |
 | `FlippedBitDrill` | It flips bucket bits too, and skips its wait in a quarter of the runs. |
-| `SlowDisksTest` on seeds 1 to 20 | Five failed, until [a fix](stragglers-are-misjudged.md). |
+| `SlowDisksTest` on seeds 1 to 20 | Five failed, until [a partial fix](stragglers-are-misjudged.md). |
 
 The plant "verify reads the cache" now falls to `RestartedScrubTest`. The sweep of bytes had stopped catching it, and why was not traced, so this is less strict.
 `OutgrownCacheTest` checks the run before its first search, which would otherwise leave it in the cache.
@@ -139,7 +139,7 @@ After that reading:
 
 | Check | Now |
 |---|---|
-| `SlowDisksTest` | All of it runs on seeds 1 to 20, with its limits as they were. Its expected failure is deleted, since [the bug is fixed](stragglers-are-misjudged.md). Its set-up moved unchanged to `SlowHours`, and its plants run on seed 1 as before. |
+| `SlowDisksTest` | All of it runs on seeds 1 to 20, with its limits as they were. Its expected failure was deleted, since [the bug](stragglers-are-misjudged.md) was wrongly taken for fixed. It is back as `MisjudgedStragglersTest`, which searches 500 seeds where the old one searched 59. Its set-up moved unchanged to `SlowHours`, and its plants run on seed 1 as before. |
 | The plant "verify reads the cache" | It is back on the sweep, and is caught at point 61. `ByteSweep` also harms the last bytes of each large file alone. By reading, only harm to a pack's directory alone shows that plant, since other checks read pages from the device. |
 | `StragglersTest` | A verdict names several nodes, so `contains` became `containsExactly`. The expected failure for two slow neighbours is an ordinary test. |
 | The script of loads in many dictionaries | It is back, with the same loads. It had allowed refusals, and now all 512 must commit. So it waits for up to 380 s, where it had 270. |

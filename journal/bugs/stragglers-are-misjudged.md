@@ -1,8 +1,9 @@
-# On slow disks, a small load struck a sound node
+# On slow disks, a small load can strike a sound node
 
 - **Found by:** `SlowDisksTest`, on seeds 4, 11 and 19.
-- **Showed as:** Two strikes for one hung disk. Every code was right.
+- **Shows as:** Two strikes for one hung disk. Every code is right.
 - **Cause:** `Stragglers` took a node's recent pace from about a second. Steps that share a disk end together, so few may end in that time.
-- **Fix:** A time no longer than the allowed pause gives no recent pace. Counting running steps as done also cured it, but struck failed disks late or never, in at least 14 runs of 40.
-- **Test:** `SlowDisksTest`, on seeds 1 to 20.
-- **Left:** Late strikes were once seen on seeds 5 and 14. They had gone before this fix, and were never traced.
+- **Fix, in part:** A time no longer than the allowed pause gives no recent pace. Counting running steps as done also cured those seeds, but struck failed disks late or never, in at least 14 runs of 40.
+- **Test:** `SlowDisksTest`, on seeds 1 to 20. `MisjudgedStragglersTest`, which is expected to fail, searches 500 more and stops at the first that shows it.
+- **Left:** It is rarer, and not gone. It was taken for fixed on twenty seeds, until a second reader (a model) ran seed 47. At f9986baf seeds 47, 92 and 97 give two strikes, and the rest of 21 to 300 pass. Those three were not traced.
+  Late strikes were once seen on seeds 5 and 14. They had gone before this fix, and were never traced.

@@ -98,3 +98,15 @@ Rebuilds, drains, merges, backups and restores now read their copies back. They 
 
 `bin/bench hourly --dictionary 100000000 --hours 5` ran alternately with 78d2137f, three times each. The runs' median hours took 1.62, 1.29 and 1.42 s before (42.5, 31.2 and 34.3 core-seconds),
 and 1.29, 1.36 and 1.61 s after (31.7, 33.7 and 36.3). No hour took over 2.1 s.
+
+## At f9986baf, for 0.6.0
+
+The same command ran in turns with 78d2137f, on a virtual EPYC with 32 cores that ran nothing else. Every answer was checked.
+
+| | 78d2137f | f9986baf |
+|---|---|---|
+| Each run's median hour, in seconds | 1.57, 1.36, 1.44 | 1.48, 1.37, 1.62 |
+| Its core-seconds | 41.3, 32.1, 33.4 | 35.1, 33.9, 32.0 |
+| Each run's worst hour, in seconds | 3.20, 1.82, 4.10 | 2.89, 1.69, 3.42 |
+
+The difference is within the noise. Two of 15 hours took over 2.5 s before, and three after.

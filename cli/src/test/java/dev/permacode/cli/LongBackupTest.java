@@ -86,6 +86,8 @@ class LongBackupTest {
   private Cli.Result check() throws Exception {
     return Cli.in(folder)
         .with("PERMACODE_JAVA_OPTS", "-Xmx256m")
+        // The start-up cache was made for a larger heap.
+        .with("PERMACODE_AOT", "off")
         .run("restore", "d", "--from", folder, "--check-only");
   }
 

@@ -58,7 +58,12 @@ final class WaitingLoadsTest {
         command("{\"op\": \"encode\", \"dictionary\": \"stuck\", \"missing\": \"null\"}");
     try (TestGateway gateway = TestGateway.start(cli, "--timeout", 600);
         RawFlight flight = RawFlight.connect(gateway)) {
-      List<RawFlight.Call> loads = Stream.generate(() -> flight.begin(load)).limit(130).toList();
+      List<RawFlight.Call> loads = new ArrayList<>(List.of(flight.begin(load), flight.begin(load)));
+      gateway.awaitMetric("permacode_gateway_calls_running{port=\"flight\"} 2.0");
+      // The spare turn opens once both are known to be loads. A queue of unread calls takes no
+      // more.
+      assertThat(flight.call(List.of(encode, batch("ann"))).getCode()).isEqualTo(Status.Code.OK);
+      Stream.generate(() -> flight.begin(load)).limit(128).forEach(loads::add);
       gateway.awaitMetric("permacode_gateway_calls_waiting{port=\"flight\"} 128.0");
 
       assertThat(flight.call(List.of(encode, batch("ann"))).getCode()).isEqualTo(Status.Code.OK);

@@ -77,6 +77,9 @@ final class RecordCodec extends MessageCodec {
     try {
       return constructor.newInstance(components);
     } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof Error notTheRecords) {
+        throw notTheRecords;
+      }
       throw e.getCause() instanceof PermacodeException refusal ? refusal : ByteReader.malformed();
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);

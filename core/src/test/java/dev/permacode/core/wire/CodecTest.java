@@ -229,4 +229,19 @@ class CodecTest {
           .hasFieldOrPropertyWithValue("kind", Kind.INVALID);
     }
   }
+
+  record Starved(@Tag(1) int length, @Tag(2) Colour colour) {
+    Starved {
+      if (length > 0) {
+        throw new OutOfMemoryError("planted");
+      }
+    }
+  }
+
+  @Test
+  void aLackOfMemoryIsNotTakenForDamage() {
+    byte[] sound = Codec.encode(Line.class, new Line(1, Colour.RED));
+    assertThatThrownBy(() -> Codec.decode(Starved.class, sound))
+        .isInstanceOf(OutOfMemoryError.class);
+  }
 }

@@ -17,6 +17,7 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -324,7 +325,8 @@ class WitnessMemoryTest extends OperatedCluster {
 
     assertThat(bare.stateOf(IDS)).isEqualTo(State.STOPPED);
     assertThat(bare.failure(Kind.INVALID, Permacode::resumeWithNothingLost)).contains("erasure");
-    bare.call(it -> it.resume(IDS, 1));
+    assertThat(bare.failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("--erase-again");
+    bare.call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(1), false));
     bare.erase("secret");
     assertThat(bare.load(IDS, "apple")).isEqualTo(2);
   }

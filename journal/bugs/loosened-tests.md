@@ -170,4 +170,4 @@ A second reader (a model) judged them, and the changes after abc26198 through b7
 **Promises since 78d2137f.** `docs/promises.md` only lost two exceptions. The exception to pinned reads in `docs/history.md` was taken out again (ea874220). `docs/erasing.md` is narrower in three places:
 
 - Erasures are [refused in the end](large-erasures-fill-the-heap.md), and [a lost one stops every decode](lost-erasure-stops-pinned-decodes.md). Both are known issues, with tests.
-- "What remains" now lists digests of prefixes and domains, which confirm a guess with no seed. They are what [a fix](erased-name-stays-in-the-catalog.md) left of a leak in plain text, and no known issue lists them.
+- "What remains" now lists digests of prefixes and domains, which confirm a guess with no seed. They are what [a fix](erased-name-stays-in-the-catalog.md) left of a leak in plain text, and now [a known issue](digest-of-an-erased-prefix-confirms-a-guess.md).

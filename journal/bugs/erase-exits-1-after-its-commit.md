@@ -1,0 +1,11 @@
+# `erase` exits with 1 after its commit
+
+**Found by** an independent tester (a model).
+
+**How it shows.** A restore is resumed on the same witness, and the next command on the original is `erase`. It exits with 1, as for a refusal, but the value is erased there for good. It should exit with 0 or 3, or commit nothing. 0.5.0, which does not stop the original, exits with 0.
+
+**Cause.** `Leader.erase` commits, and only the round with the witness after that finds the rival. The command takes its `HALTED` for a refusal.
+
+**Fix.** It is open. None has been tried.
+
+**Test.** [Its script](../../verification/known-issues/cases/erase-exits-1-after-its-commit.sh) expects the fault.

@@ -1,0 +1,68 @@
+#!/usr/bin/env bash
+# The disks go back to before an erasure. decode is refused, but alter prints the erased value and its code in a refusal.
+# Cause: KindAudit reads with Lookups.forRule (Its strings must not be handed to the caller), and refuseIfPaddedId quotes one.
+# Right: erasing.md, no erased value decodes until the resume. CONTROL=1 leaves the disk alone.
+# Run from a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is not; 2: the steps could not be taken.
+set -u
+P=${PORT:?}
+PC=${PERMACODE:-$PWD/bin/permacode}
+W=$(mktemp -d)
+export TMPDIR=$W XDG_STATE_HOME=$W/state PERMACODE_LOCAL=1
+cd "$W" || exit 2
+declare -A pid
+unset PERMACODE_CREDENTIAL PERMACODE_WITNESS
+CONTROL=${CONTROL:-}
+WITNESS=$W/witness
+mkdir witness
+ad() { echo 127.0.0.1:$((P + $1)); }
+up() { # A cluster of one node, unless SEEDS is set
+  "$PC" node --data n$1 --listen $(ad $1) --seeds ${SEEDS:-$(ad $1)} --memory 384m --witness "$WITNESS" >>n$1.log 2>&1 &
+  pid[$1]=$!
+}
+end() {
+  local i
+  for i in "${@:2}"; do
+    kill -$1 ${pid[$i]}
+    wait ${pid[$i]}
+    unset "pid[$i]"
+  done 2>/dev/null
+}
+trap 'end KILL "${!pid[@]}"; rm -rf "$W"' EXIT
+on() {
+  echo "[$SECONDS s] cluster $1: ${*:2}" >&2
+  PERMACODE_CLUSTER=$(ad $1) XDG_STATE_HOME=$W/state$1 "$PC" "${@:2}"
+}
+must() { "$@" || {
+  echo "SETUP FAILED: $*"
+  exit 2
+}; }
+fault() {
+  echo "FAULT: $*"
+  exit 1
+}
+found() {
+  local said
+  said=$(on $1 init 2>&1) || must on $1 init --confirm "$(grep -oP -- '--confirm \K[0-9a-zA-Z]+' <<<"$said" | head -1)"
+}
+code() { printf '%s\n' "${@:2}" | on $1 load ${D:-d} - --out - --timeout 15 | grep -x '[0-9][0-9]*'; }
+mk() { must on $1 create ${D:-d} --shards 1 --replicas 1 "${@:2}"; }
+erase() { printf '%s\n' "${@:2}" >erase.txt && on $1 erase ${D:-d} erase.txt --confirm ${D:-d}; }
+up 0
+found 0
+mk 0 --as bytes
+must code 0 $'\xc2\xa0'15551234567 18
+end TERM 0
+cp -a n0 old
+up 0
+must erase 0 $'\xc2\xa0'15551234567
+[[ -n $CONTROL ]] || {
+  end TERM 0
+  rm -rf n0
+  mv old n0
+  up 0
+  sleep 5
+}
+printf '1\n2\n' | on 0 decode d - --out - --version 1 --timeout 5
+on 0 alter d --as integer 2>&1 | tee said
+grep -q 15551234567 said && fault "alter printed the erased value"
+echo OK

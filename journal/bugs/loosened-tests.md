@@ -166,6 +166,10 @@ A second reader (a model) judged them, and the changes after abc26198 through b7
 | `SameBytesTest`, `VerifiedChecks`, `FloorsTest`, `LossAfterResumeTest`, `WitnessMemoryTest`, `RivalsTest` | Read only | Stricter: more cases, or an expected failure must now pass. |
 | `ForgottenTablesTest` fills a forgotten day again before restating it to nothing (5aaf2800) | Read only | It follows a fix, and a new test requires that a restatement of other days leaves the day forgotten. |
 | `StoredClusterTest`, `ImportAndEraseTest`, `OpenIssuesTest`, `WitnessPlants`, `SimWitness`, `Drive`, and the other tests | Read only | As strict. Code moved, follows a signature, or adds cases. |
+| `WaitingLoadsTest` lets two loads be known before it fills the queue (e7663dfa) | Read only | As strict. It could see a full queue of unread calls, which refuses a read as busy. A cold burst of 130 loads still does that for a moment, and no test covers it. |
+| `WitnessMemoryTest` resumes with `--erase-again` (e7663dfa) | Read only | Stricter: the plain `resume` must be refused. |
+| `LongBackupTest` | Read only | Java did not start with `-Xmx` below the launcher's `-Xmn`. The reader found the first mend, with no start-up cache, as strict, but it built a second time. So the test lowers `-Xmn`, which nobody else has read. |
+| `MisjudgedStragglersTest` | Read only | It left out seeds 21 to 46, and now starts at 21 as the reader asked. |
 
 **Promises since 78d2137f.** `docs/promises.md` only lost two exceptions. The exception to pinned reads in `docs/history.md` was taken out again (ea874220). `docs/erasing.md` is narrower in three places:
 

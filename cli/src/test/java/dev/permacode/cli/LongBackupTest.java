@@ -85,9 +85,7 @@ class LongBackupTest {
 
   private Cli.Result check() throws Exception {
     return Cli.in(folder)
-        .with("PERMACODE_JAVA_OPTS", "-Xmx256m")
-        // The start-up cache was made for a larger heap.
-        .with("PERMACODE_AOT", "off")
+        .with("PERMACODE_JAVA_OPTS", "-Xmx256m -Xmn64m")
         .run("restore", "d", "--from", folder, "--check-only");
   }
 

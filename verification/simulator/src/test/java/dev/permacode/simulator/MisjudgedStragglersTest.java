@@ -15,7 +15,7 @@ class MisjudgedStragglersTest {
   @Test
   void aSmallLoadStrikesNoSoundNodeOnAnySeed() throws Exception {
     OptionalInt first =
-        IntStream.rangeClosed(47, 546).filter(seed -> strikes(seed) > 1).findFirst();
+        IntStream.rangeClosed(21, 546).filter(seed -> strikes(seed) > 1).findFirst();
 
     KnownIssue.expectFailure(
         "stragglers-are-misjudged",

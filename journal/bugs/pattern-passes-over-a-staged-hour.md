@@ -10,6 +10,8 @@
 
 The first fix refused any folder that had staged files and no match. That missed an hour which had no folder yet, and stopped `day=*/hour=23` for a job at hour 7.
 
-**Test.** `OnePictureTest.aPatternDoesNotPassOverAnHourThatIsAllInStaging`, and the three after it.
+Another tester (a model) found two faults in the second. `--allow-incomplete` dropped a file that was named below a staging folder: now it passes over such a folder only if a wildcard reached it. And a job that had closed no file yet was not seen: now a `_temporary` with no `_SUCCESS` beside it stops a pattern that finds nothing there.
 
-**Cost.** The pattern's folders are listed again. Files must be moved out of `_temporary` to be loaded. [A shell's glob](shells-glob-cannot-be-known.md) still passes over such an hour.
+**Test.** `OnePictureTest.aPatternDoesNotPassOverAnHourThatIsAllInStaging`, and the five after it.
+
+**Cost.** The pattern's folders are listed again. Files in `_temporary` are loaded only with `--allow-incomplete`, which also takes those that a shell's glob names. [A shell's glob](shells-glob-cannot-be-known.md) still passes over such an hour.

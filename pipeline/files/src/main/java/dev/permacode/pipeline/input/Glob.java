@@ -59,7 +59,8 @@ final class Glob {
       for (Location folder : foldersOf(each)) {
         Location sign = staging.stagedFor(folder.real(), rest);
         if (sign == null && rest.size() == 1 && !read.contains(folder)) {
-          sign = beingCopied(folder, pattern);
+          Location job = staging.firstJobIn(folder.real(), pattern);
+          sign = job == null ? beingCopied(folder, pattern) : job;
         }
         if (sign != null) {
           throw Staging.arriving(sign);

@@ -81,11 +81,19 @@ final class Search {
     }
   }
 
-  /** A glob reaches into {@code _temporary} too. */
-  private static boolean isStaged(Location path) {
-    return Stream.iterate(path.parent(), Objects::nonNull, Location::parent)
-        .map(Location::name)
-        .anyMatch(name -> FileNames.isHidden(name) && FileNames.isUnfinished(name));
+  /** A glob reaches into {@code _temporary} too. What a PATH spells out is never passed over. */
+  private boolean isStaged(Location path) {
+    return foldersAbove(path)
+        .filter(it -> FileNames.isHidden(it.name()) && FileNames.isUnfinished(it.name()))
+        .anyMatch(it -> !selection.allowIncomplete() || !isSpelledOut(it));
+  }
+
+  private boolean isSpelledOut(Location folder) {
+    return selection.given().stream().flatMap(Search::foldersAbove).anyMatch(folder::equals);
+  }
+
+  private static Stream<Location> foldersAbove(Location path) {
+    return Stream.iterate(path.parent(), Objects::nonNull, Location::parent);
   }
 
   private void refuseIfStagedAbove(Staging staging) throws IOException {

@@ -92,6 +92,12 @@ final class Staging {
     return null;
   }
 
+  /** What shows that a job has begun in this real folder, where none has finished. */
+  @Nullable Location firstJobIn(Location folder, Location input) throws IOException {
+    Signs signs = signsIn(folder, input);
+    return signs.hasHadoops && signs.success == null ? folder.resolve(HADOOPS) : null;
+  }
+
   private @Nullable Location signIn(
       Location table, String partition, Location input, Collection<Search.Found> files)
       throws IOException {

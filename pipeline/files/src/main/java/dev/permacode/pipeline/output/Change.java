@@ -443,6 +443,9 @@ final class Change {
       // The files of an earlier run stay, and so does their list.
       delete.remove(manifest.job().invalidRowsName());
     }
+    if (request.command().equals(Forgetting.COMMAND)) {
+      delete.add(Forgetting.SIGN);
+    }
     Set<String> living = new HashSet<>(Notes.runsOf(notes));
     living.removeAll(Notes.runsOf(endedNotes));
     living.add(run);

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +197,32 @@ final class OnePictureTest {
     assertThatThrownBy(() -> read(select("t/*/*"))).hasMessageContaining("still arriving");
     assertThatThrownBy(() -> read(select("t/_temporary/0/task/a.csv")))
         .hasMessageContaining("still arriving");
+  }
+
+  @Test
+  void allowIncompleteTakesFromAStagingFolderOnlyIfThatIsNamed() throws Exception {
+    put("t/7/a.csv", "t/_tmp.work/b.csv");
+    for (String path : List.of("t/_tmp.work/b.csv", "t/_tmp.work/*.csv")) {
+      assertThat(readIncomplete("t/7", path)).as(path).hasSize(2);
+    }
+    assertThat(readIncomplete("t/*/*")).hasSize(1);
+  }
+
+  private List<InputFile> readIncomplete(String... paths) throws IOException {
+    List<Location> given = Stream.of(paths).map(watched::resolve).toList();
+    return read(new Selection(given, null, null, Hidden.REFUSE, true).expanded());
+  }
+
+  @Test
+  void aPatternDoesNotPassOverAJobThatHasClosedNoFileYet() throws Exception {
+    put("t/hour=7/part-0.csv", "t/hour=7/_SUCCESS", "t/hour=8/_temporary/0/.part-0.csv.crc");
+    for (String pattern : List.of("t/hour=*/part-*", "t/hour=8/part-*")) {
+      assertThatThrownBy(() -> Inputs.ofValuesOrNone(select(pattern), Part.WHOLE), pattern)
+          .hasMessageContaining("hour=8/_temporary shows");
+    }
+    assertThat(read(select("t/hour=[67]/part-*"))).hasSize(1);
+    put("t/hour=8/_SUCCESS");
+    assertThat(read(select("t/hour=*/part-*"))).hasSize(1);
   }
 
   @Test

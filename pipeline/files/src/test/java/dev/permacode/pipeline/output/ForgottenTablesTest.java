@@ -99,6 +99,24 @@ final class ForgottenTablesTest extends OneLake {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", " --append"})
+  void notEvenIfItDeletesTheManifestOfAForgottenId(String option) throws Exception {
+    load("a --out coded/d1 --id day1" + option);
+    load("b --out coded/d2 --id day2" + option);
+    delete("coded/d1/a.");
+    assertThat(forgetting.id(lake.at("coded/d1"), "day1")).isOne();
+    load("d2/c --out coded --overwrite --revision 3");
+    load(TABLE);
+    assertThatThrownBy(() -> sumUp("coded/d1")).hasMessageContaining("deleted and forgotten");
+    assertHolds("eu/t");
+
+    load("d1/e d2/c --out coded --revision 4");
+    load("d2/c --out coded --overwrite --revision 5");
+    sumUp("coded/d1");
+    assertThat(lake.read("out")).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"/a.", "/a. /_permacode-"})
   void aDayThatIsFilledAgainAndRestatedToNothingIsEmpty(String deleted) throws Exception {
     load("a --out coded");

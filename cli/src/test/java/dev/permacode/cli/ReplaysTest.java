@@ -15,9 +15,9 @@ import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.pipeline.output.FolderOutlet;
-import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.LoadTask;
 import dev.permacode.pipeline.tasks.Pipeline;
@@ -176,9 +176,12 @@ final class ReplaysTest extends Workbench {
                     Framing.USUAL,
                     false,
                     Input.Layout.WHOLE_TABLE);
-            Request request =
-                new Request(
-                    "load", new Revision("h" + hour, 1), Part.WHOLE, Set.of(Request.Option.APPEND));
+            OutputRequest request =
+                new OutputRequest(
+                    "load",
+                    new Revision("h" + hour, 1),
+                    Part.WHOLE,
+                    Set.of(OutputRequest.Option.APPEND));
             try (FolderOutlet outlet =
                 FolderOutlet.begin(out, request, files.paths(), new SystemScheduler())) {
               pipeline.run(
@@ -190,7 +193,7 @@ final class ReplaysTest extends Workbench {
                       LoadTask.Terms.USUAL,
                       outlet,
                       committer),
-                  Progress.NONE);
+                  StepListener.NONE);
             }
           });
     }

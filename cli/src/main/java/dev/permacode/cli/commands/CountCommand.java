@@ -3,13 +3,13 @@ package dev.permacode.cli.commands;
 import static java.util.stream.Collectors.joining;
 
 import dev.permacode.cli.support.Exit;
+import dev.permacode.pipeline.counts.GroupLabel;
 import dev.permacode.pipeline.counts.GroupName;
-import dev.permacode.pipeline.counts.Label;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.counts.Unions;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.CountTask;
 import java.io.IOException;
@@ -73,13 +73,15 @@ final class CountCommand extends CountingCommand {
     try (var opened = input.open(paths, "stdin", null, memory.spillFolder())) {
       if (asksTables) {
         var task = CountTask.inTables(opened.selection(), column, question, by, merging);
-        print(memory.pipeline().run(task, Progress.NONE));
+        print(memory.pipeline().run(task, StepListener.NONE));
       } else if (byName) {
         printByName(
-            memory.pipeline().run(CountTask.byName(opened.selection(), merging), Progress.NONE));
+            memory
+                .pipeline()
+                .run(CountTask.byName(opened.selection(), merging), StepListener.NONE));
       } else {
         var total =
-            memory.pipeline().run(CountTask.ofAll(opened.selection(), merging), Progress.NONE);
+            memory.pipeline().run(CountTask.ofAll(opened.selection(), merging), StepListener.NONE);
         printer.print(total, Long.toString(total.count()));
       }
     }
@@ -107,7 +109,7 @@ final class CountCommand extends CountingCommand {
   private GroupRow rowOf(CountTask.Group group) {
     Map<String, @Nullable String> names = new LinkedHashMap<>();
     for (int position = 0; position < by.size(); position++) {
-      Label label = group.labels().get(position);
+      GroupLabel label = group.labels().get(position);
       names.put(
           by.get(position),
           label.name() != null && label.text() == null ? label.stem() : label.text());
@@ -116,7 +118,7 @@ final class CountCommand extends CountingCommand {
   }
 
   private static String lineOf(CountTask.Group group) {
-    return group.labels().stream().map(Label::toString).collect(joining("\t"))
+    return group.labels().stream().map(GroupLabel::toString).collect(joining("\t"))
         + "\t"
         + group.count();
   }

@@ -11,7 +11,7 @@ import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
-import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Location;
 import java.io.Closeable;
@@ -112,12 +112,12 @@ final class OutputOptions {
         "--revision is a whole number from 1, of at most 15 digits.");
   }
 
-  Request requestOf(@Nullable String id, Part part) {
+  OutputRequest requestOf(@Nullable String id, Part part) {
     String name = Objects.requireNonNull(command).name();
     checkUsage(name, id);
-    Set<Request.Option> chosen =
-        Stream.of(Request.Option.values()).filter(this::isChosen).collect(Collectors.toSet());
-    return new Request(name, revisionOf(id), part, chosen);
+    Set<OutputRequest.Option> chosen =
+        Stream.of(OutputRequest.Option.values()).filter(this::isChosen).collect(Collectors.toSet());
+    return new OutputRequest(name, revisionOf(id), part, chosen);
   }
 
   @Nullable Location folder() {
@@ -126,7 +126,7 @@ final class OutputOptions {
 
   /** Leaves a note in the folder, if there is one. It comes before any reading or connecting. */
   Closeable begin(@Nullable String id, Part part, List<String> paths) {
-    Request request = requestOf(id, part);
+    OutputRequest request = requestOf(id, part);
     Location place = folder();
     if (place == null) {
       return () -> {};
@@ -155,7 +155,7 @@ final class OutputOptions {
         : Instant.EPOCH.plus(Long.parseLong(micros), ChronoUnit.MICROS);
   }
 
-  private boolean isChosen(Request.Option option) {
+  private boolean isChosen(OutputRequest.Option option) {
     return switch (option) {
       case NO_SYNC -> noSync;
       case APPEND -> append;

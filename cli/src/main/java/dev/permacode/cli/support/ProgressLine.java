@@ -1,6 +1,6 @@
 package dev.permacode.cli.support;
 
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.function.LongSupplier;
@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One line on standard error that says how far a command has got. It shows only on a terminal. */
-public final class ProgressLine implements Progress, AutoCloseable {
+public final class ProgressLine implements StepListener, AutoCloseable {
   private static final String CLEAR_LINE = "\r\033[K";
   private static final long EVERY_MILLIS = 200;
 

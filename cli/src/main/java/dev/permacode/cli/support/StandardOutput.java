@@ -4,10 +4,10 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.SpareCores;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.Collections;
@@ -22,7 +22,7 @@ public record StandardOutput(Caller caller, ProgressLine progress) implements Ou
   }
 
   @Override
-  public Output open(Plan plan, SpareCores cores) {
+  public Output open(OutputPlan plan, SpareCores cores) {
     int files = plan.files().size();
     if (files > 1) {
       throw PermacodeException.invalid(
@@ -30,10 +30,10 @@ public record StandardOutput(Caller caller, ProgressLine progress) implements Ou
     }
     return new Output() {
       @Override
-      public void write(@Nullable Mark mark, List<Origin> also, Contents contents)
+      public void write(@Nullable Mark mark, List<NamedMark> also, Contents contents)
           throws InterruptedException {
         progress.hide();
-        List<String> marks = Origin.marksOf(mark, also).map(Mark::toString).toList();
+        List<String> marks = NamedMark.marksOf(mark, also).map(Mark::toString).toList();
         Destination to = new Destination(caller.output(), cores, marks);
         try {
           // On another thread, as a full pipe ignores interrupts.

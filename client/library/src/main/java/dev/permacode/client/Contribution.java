@@ -1,6 +1,6 @@
 package dev.permacode.client;
 
-import dev.permacode.client.load.Run;
+import dev.permacode.client.load.WriterRun;
 import dev.permacode.client.read.Lookups;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
@@ -28,7 +28,7 @@ import java.util.function.Predicate;
 public final class Contribution implements AutoCloseable {
   private final ShardMap shardMap;
   private final Router router;
-  private final Run run;
+  private final WriterRun run;
   private final Intake intake;
   private final long rule;
   private volatile long attempt;
@@ -56,10 +56,10 @@ public final class Contribution implements AutoCloseable {
       values = load.values();
     }
     long id = shardMap.context.scheduler().randomLong();
-    Run.Start start = new Run.Start(id, base.head(), false, wantCodes);
+    WriterRun.Start start = new WriterRun.Start(id, base.head(), false, wantCodes);
     this.rule = values.rule().id();
     this.intake = new Snapshot(shardMap, lookups, base, values, ticket.reading()).newIntake(true);
-    this.run = new Run(shardMap, router, spool, start, () -> attempt);
+    this.run = new WriterRun(shardMap, router, spool, start, () -> attempt);
     if (state instanceof LoadState.Committed load) {
       run.onlyLookUpIn(load.version().head());
     }

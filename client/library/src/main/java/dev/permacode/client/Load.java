@@ -3,8 +3,8 @@ package dev.permacode.client;
 import dev.permacode.client.load.Excess;
 import dev.permacode.client.load.LargeLoadQueue;
 import dev.permacode.client.load.Participation;
-import dev.permacode.client.load.Run;
 import dev.permacode.client.load.Waves;
+import dev.permacode.client.load.WriterRun;
 import dev.permacode.client.read.Lookups;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
@@ -50,7 +50,7 @@ public final class Load implements AutoCloseable {
   private final Scheduler scheduler;
   private final LoadOptions options;
   private final Router router;
-  private final Run run;
+  private final WriterRun run;
   private final Waves waves;
   private final Participation participation;
   private final Excess excess;
@@ -77,11 +77,11 @@ public final class Load implements AutoCloseable {
     this.participation =
         new Participation(shardMap, router, options, caller.map(Identity::name).orElse(""));
     this.committedBefore = participation.committed().isPresent();
-    Run.Start start =
-        new Run.Start(
+    WriterRun.Start start =
+        new WriterRun.Start(
             participation.run, participation.base.head(), committedBefore, options.wantCodes());
     this.run =
-        new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
+        new WriterRun(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
     this.excess = new Excess(shardMap, router, participation, options);
     participation.reportWork(() -> 1 + batches.sum() + run.framesSent());

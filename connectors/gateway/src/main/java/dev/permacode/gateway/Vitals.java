@@ -8,7 +8,7 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.gateway.service.Turns;
-import dev.permacode.web.Checks;
+import dev.permacode.web.HealthRoutes;
 import dev.permacode.web.MetricsPage;
 import dev.permacode.web.Route;
 import dev.permacode.web.WebResponse;
@@ -27,8 +27,8 @@ record Vitals(PortSecurity security, Meter meter, Turns flight, Turns json) {
     Recent<String> obstacle =
         new Recent<>(new SystemScheduler(), READINESS_LIFE, () -> obstacle(cluster.status()));
     return List.of(
-        Checks.health(),
-        Checks.ready(obstacle::get),
+        HealthRoutes.health(),
+        HealthRoutes.ready(obstacle::get),
         Route.get("/metrics", Role.READ, _ -> metrics()));
   }
 

@@ -35,7 +35,7 @@ public final class Backup {
   final long laterErasures;
 
   private final BackupFolder folder;
-  private final List<Segments> shards;
+  private final List<ShardSegments> shards;
   private final List<NavigableMap<Long, Placed>> blocks;
 
   private Backup(BackupFolder folder, List<BackupManifest> runs, OptionalLong wanted) {
@@ -56,7 +56,7 @@ public final class Backup {
     this.versions = all.subList(0, (int) version);
     this.head = headAfter(versions);
     this.laterErasures = all.stream().skip(version).filter(it -> it.erased().isPresent()).count();
-    this.shards = Segments.byShard(spec, versions);
+    this.shards = ShardSegments.byShard(spec, versions);
     this.blocks =
         Stream.<NavigableMap<Long, Placed>>generate(TreeMap::new).limit(spec.shards()).toList();
     runs.forEach(run -> run.parts().forEach(this::place));
@@ -112,7 +112,7 @@ public final class Backup {
   }
 
   long strings() {
-    return shards.stream().mapToLong(Segments::count).sum();
+    return shards.stream().mapToLong(ShardSegments::count).sum();
   }
 
   private byte[] read(Placed placed) {

@@ -270,7 +270,7 @@ final class BackupFolder {
    */
   BackupManifest pageVersions(int run, BackupManifest whole, int level, LongSupplier random) {
     List<List<VersionRecord>> pages =
-        Batches.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
+        ListPieces.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
     boolean fitsFormatFour =
         whole.versions().size() <= 1 << 20 && pages.size() <= (1 << 30) / PAGE_BYTES;
     if (pages.size() <= 1 || (level < 5 && fitsFormatFour)) {

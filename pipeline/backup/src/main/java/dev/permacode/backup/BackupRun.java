@@ -210,7 +210,7 @@ public final class BackupRun {
         erased.get(places.shards()[i]).add(places.positions()[i]);
       }
     }
-    List<Segments> shards = Segments.byShard(spec, versions);
+    List<ShardSegments> shards = ShardSegments.byShard(spec, versions);
     List<Carrier.Addition> additions = new ArrayList<>();
     for (int shard = 0; shard < shards.size(); shard++) {
       List<Carrier.Segment> segments = shards.get(shard).all();

@@ -44,7 +44,7 @@ public interface Input extends TableFile {
   Batches<Codes> readCodes(int section);
 
   /** Reads each value's number, in batches that line up with those of {@link #readCodes}. */
-  default Batches<int[]> readNumbers(int section, Numbering numbering) {
+  default Batches<int[]> readNumbers(int section, ValueNumbering numbering) {
     return numbering.applyTo(readValues(section));
   }
 

@@ -26,7 +26,7 @@ public final class Source {
   private final Location location;
   private final String name;
   private final Location.Status firstSeen;
-  private final Blocks blocks;
+  private final BlockChecksums blocks;
   private final TableFolders tables;
   private @Nullable Object lastQuestion;
   private List<Range> lastAnswer = List.of();
@@ -50,7 +50,7 @@ public final class Source {
     if (firstSeen.kind() != Location.Kind.FILE) {
       throw invalid("it is not a regular file. To read from a pipe, use - for standard input.");
     }
-    blocks = new Blocks(this, firstSeen.sizeBytes());
+    blocks = new BlockChecksums(this, firstSeen.sizeBytes());
   }
 
   public Location location() {

@@ -96,7 +96,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   final void greet() {
     if (!greeted) {
       greeted = true;
-      channel.writeAndFlush(Unpooled.wrappedBuffer(Frame.PREAMBLE));
+      channel.writeAndFlush(Unpooled.wrappedBuffer(MessageFrame.PREAMBLE));
       write();
     }
   }
@@ -109,12 +109,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
     channel.config().setAutoRead(true);
   }
 
-  final void send(Frame frame) {
+  final void send(MessageFrame frame) {
     send(frame, () -> {});
   }
 
   /** The callback runs when the frame has left, or never will. */
-  final void send(Frame frame, Runnable whenGone) {
+  final void send(MessageFrame frame, Runnable whenGone) {
     writer.add(frame, whenGone);
     hasSentSinceTick = true;
     wake();
@@ -200,7 +200,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
       return;
     }
     if (busy && !hasSentSinceTick && writer.unsentBytes() == 0) {
-      send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
+      send(MessageFrame.of(MessageFrame.Kind.PULSE, 0, MessageFrame.EMPTY));
     }
     hasSentSinceTick = false;
     everySecond();

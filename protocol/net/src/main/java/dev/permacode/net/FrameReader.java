@@ -19,18 +19,18 @@ final class FrameReader {
   }
 
   interface Receiver {
-    Admission admit(Frame.Header header);
+    Admission admit(MessageFrame.Header header);
 
-    void receive(Frame frame);
+    void receive(MessageFrame frame);
   }
 
   private final Receiver receiver;
-  private final byte[] headerBytes = new byte[Frame.Header.BYTES];
+  private final byte[] headerBytes = new byte[MessageFrame.Header.BYTES];
   private final CRC32C crc = new CRC32C();
   private int preambleBytesSeen;
   private int filled;
   private int toSkip;
-  private Frame.@Nullable Header header;
+  private MessageFrame.@Nullable Header header;
   private byte @Nullable [] body;
 
   FrameReader(Receiver receiver) {
@@ -48,7 +48,7 @@ final class FrameReader {
         if (!fill(headerBytes, input)) {
           return true;
         }
-        header = Frame.Header.parse(headerBytes);
+        header = MessageFrame.Header.parse(headerBytes);
       }
       if (body == null) {
         Admission admission = receiver.admit(header);
@@ -71,7 +71,7 @@ final class FrameReader {
       if ((int) crc.getValue() != header.bodyChecksum()) {
         throw PermacodeException.damaged("it sent a damaged message");
       }
-      Frame frame = new Frame(header, List.of(body));
+      MessageFrame frame = new MessageFrame(header, List.of(body));
       header = null;
       body = null;
       receiver.receive(frame);
@@ -80,15 +80,20 @@ final class FrameReader {
 
   /** Whether the peer has yet to finish its preamble, or a frame that it began. */
   boolean isMidway() {
-    return preambleBytesSeen < Frame.PREAMBLE.length || header != null || filled > 0 || toSkip > 0;
+    return preambleBytesSeen < MessageFrame.PREAMBLE.length
+        || header != null
+        || filled > 0
+        || toSkip > 0;
   }
 
   private void checkPreamble(ByteBuf input) {
-    for (; preambleBytesSeen < Frame.PREAMBLE.length && input.isReadable(); preambleBytesSeen++) {
+    for (;
+        preambleBytesSeen < MessageFrame.PREAMBLE.length && input.isReadable();
+        preambleBytesSeen++) {
       byte got = input.readByte();
-      byte wanted = Frame.PREAMBLE[preambleBytesSeen];
+      byte wanted = MessageFrame.PREAMBLE[preambleBytesSeen];
       if (got != wanted) {
-        throw preambleBytesSeen == Frame.PREAMBLE.length - 1
+        throw preambleBytesSeen == MessageFrame.PREAMBLE.length - 1
             ? otherRelease(got < wanted)
             : PermacodeException.damaged("what listens there is not a Permacode node");
       }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter {
   private static final int CHUNK_BYTES = 256 << 10;
 
-  private record Entry(Frame frame, Runnable whenGone) {}
+  private record Entry(MessageFrame frame, Runnable whenGone) {}
 
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private @Nullable Entry current;
@@ -25,7 +25,7 @@ final class FrameWriter {
   private boolean writing;
   private boolean closed;
 
-  void add(Frame frame, Runnable whenGone) {
+  void add(MessageFrame frame, Runnable whenGone) {
     if (closed) {
       whenGone.run();
     } else {
@@ -48,7 +48,7 @@ final class FrameWriter {
   }
 
   /** Takes the frame back, unless it has begun to leave. */
-  boolean withdraw(Frame.Header header) {
+  boolean withdraw(MessageFrame.Header header) {
     boolean withdrawn = queue.removeIf(queued -> queued.frame().header().equals(header));
     if (withdrawn) {
       unsentBytes -= size(header);
@@ -89,7 +89,7 @@ final class FrameWriter {
   }
 
   private void fill(ByteBuf chunk) {
-    while (chunk.writableBytes() >= (current == null ? Frame.Header.BYTES : 1)) {
+    while (chunk.writableBytes() >= (current == null ? MessageFrame.Header.BYTES : 1)) {
       if (current == null) {
         current = queue.remove();
         chunk.writeBytes(current.frame().header().toBytes());
@@ -111,7 +111,7 @@ final class FrameWriter {
     }
   }
 
-  private static long size(Frame.Header header) {
-    return (long) Frame.Header.BYTES + header.length();
+  private static long size(MessageFrame.Header header) {
+    return (long) MessageFrame.Header.BYTES + header.length();
   }
 }

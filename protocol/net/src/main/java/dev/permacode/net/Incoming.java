@@ -90,17 +90,17 @@ final class Incoming extends Connection {
   void refuse(String sentence) {
     role = null;
     stopListening();
-    send(Frame.of(Frame.Kind.REFUSAL, 0, sentence.getBytes(UTF_8)));
+    send(MessageFrame.of(MessageFrame.Kind.REFUSAL, 0, sentence.getBytes(UTF_8)));
     // A turn later, since this may be called while the pipeline is being rearranged.
     onLoop(this::greet);
     channel.eventLoop().schedule(() -> close("it was refused"), LINGER_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
-  public Admission admit(Frame.Header header) {
+  public Admission admit(MessageFrame.Header header) {
     if (role == null || writer.unsentFrames() > MAX_UNSENT_FRAMES) {
       return Admission.LATER;
-    } else if (header.kind() != Frame.Kind.REQUEST) {
+    } else if (header.kind() != MessageFrame.Kind.REQUEST) {
       if (header.length() > MAX_CONTROL_BYTES) {
         throw PermacodeException.damaged("it sent an oversized frame");
       }
@@ -126,13 +126,13 @@ final class Incoming extends Connection {
     return arriving.isGranted() ? Admission.NOW : Admission.LATER;
   }
 
-  private Admission turnAway(Frame.Header request, String why) {
+  private Admission turnAway(MessageFrame.Header request, String why) {
     send(failure(request.callId(), why));
     return Admission.NEVER;
   }
 
   @Override
-  public void receive(Frame frame) {
+  public void receive(MessageFrame frame) {
     hasSpoken = true;
     long callId = frame.header().callId();
     switch (frame.header().kind()) {
@@ -142,7 +142,9 @@ final class Incoming extends Connection {
         if (parked == null) {
           send(failure(callId, "its reply expired before it was fetched."));
         } else {
-          send(Frame.of(Frame.Kind.REPLY, callId, parked.reply()), parked.share()::release);
+          send(
+              MessageFrame.of(MessageFrame.Kind.REPLY, callId, parked.reply()),
+              parked.share()::release);
         }
       }
       case FORFEIT -> {
@@ -152,7 +154,7 @@ final class Incoming extends Connection {
           call.givenUp = true;
         }
       }
-      case NAME -> send(Frame.of(Frame.Kind.NAME, 0, host.getBytes(UTF_8)));
+      case NAME -> send(MessageFrame.of(MessageFrame.Kind.NAME, 0, host.getBytes(UTF_8)));
       case PULSE -> {}
       case REPLY, FAILURE, TICKET, REFUSAL ->
           throw PermacodeException.damaged("it sent a reply in place of a request");
@@ -160,7 +162,7 @@ final class Incoming extends Connection {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The chained step sends the outcome.
-  private void handle(Frame request) {
+  private void handle(MessageFrame request) {
     OpenCall call =
         new OpenCall(
             Objects.requireNonNull(role), request.header(), Objects.requireNonNull(arriving));
@@ -176,12 +178,12 @@ final class Incoming extends Connection {
   /** A request that has arrived, with the memory that it and its reply hold. */
   private final class OpenCall implements Caller {
     private final Role sender;
-    private final Frame.Header request;
+    private final MessageFrame.Header request;
     private final RequestBudget.Share requestShare;
     private volatile ReplyBudget.Share replyShare = otherReplies.open();
     private volatile boolean givenUp;
 
-    OpenCall(Role sender, Frame.Header request, RequestBudget.Share requestShare) {
+    OpenCall(Role sender, MessageFrame.Header request, RequestBudget.Share requestShare) {
       this.sender = sender;
       this.request = request;
       this.requestShare = requestShare;
@@ -220,14 +222,14 @@ final class Incoming extends Connection {
       return replyShare.granted;
     }
 
-    Frame frameOf(List<byte[]> reply) {
-      return Frame.length(reply) > Transport.MAX_MESSAGE_BYTES
+    MessageFrame frameOf(List<byte[]> reply) {
+      return MessageFrame.length(reply) > Transport.MAX_MESSAGE_BYTES
           ? failure(request.callId(), "its reply is larger than a message may be.")
-          : Frame.of(Frame.Kind.REPLY, request.callId(), reply);
+          : MessageFrame.of(MessageFrame.Kind.REPLY, request.callId(), reply);
     }
 
     /** Runs on the thread that made the reply, so that it counts before another is made. */
-    void answer(Frame reply) {
+    void answer(MessageFrame reply) {
       replyShare.resize(reply.header().length());
       requestShare.release();
       droppable.remove(request.callId());
@@ -236,7 +238,7 @@ final class Incoming extends Connection {
             unanswered--;
             if (reply.header().isLarge() && !request.isLarge() && channel.isActive()) {
               byte[] ticket = memory.parked.park(reply.parts(), replyShare, channel.eventLoop());
-              send(Frame.of(Frame.Kind.TICKET, request.callId(), ticket));
+              send(MessageFrame.of(MessageFrame.Kind.TICKET, request.callId(), ticket));
             } else {
               send(reply, replyShare::release);
             }
@@ -244,8 +246,8 @@ final class Incoming extends Connection {
     }
   }
 
-  private static Frame failure(long callId, String why) {
-    return Frame.of(Frame.Kind.FAILURE, callId, why.getBytes(UTF_8));
+  private static MessageFrame failure(long callId, String why) {
+    return MessageFrame.of(MessageFrame.Kind.FAILURE, callId, why.getBytes(UTF_8));
   }
 
   /** Only our own sentences are sent, since other messages may quote a user's values. */

@@ -54,7 +54,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final ThreadFactory threadFactory = new DefaultThreadFactory("permacode-net", true);
   private final EventLoopGroup loops;
   private final @Nullable Tls tls;
-  private final Names names;
+  private final AddressChoice names;
   private final Map<Route, List<Outgoing>> routes = new ConcurrentHashMap<>();
 
   /** Uses up to that many daemon threads, each started when it first has a connection to serve. */
@@ -67,8 +67,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this(threads, credential, InetAddress::getAllByName);
   }
 
-  NettyTransport(int threads, @Nullable Credential credential, Names.Resolver resolver) {
-    names = new Names(resolver);
+  NettyTransport(int threads, @Nullable Credential credential, AddressChoice.Resolver resolver) {
+    names = new AddressChoice(resolver);
     tls = credential == null ? null : Tls.forCalling(credential);
     loops = new MultiThreadIoEventLoopGroup(threads, threadFactory, NioIoHandler.newFactory());
   }
@@ -105,7 +105,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public CompletableFuture<byte[]> call(Address to, List<byte[]> request) {
-    long length = Frame.length(request);
+    long length = MessageFrame.length(request);
     if (length > MAX_MESSAGE_BYTES) {
       return CompletableFuture.failedFuture(
           PermacodeException.invalid(
@@ -113,8 +113,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
                   .formatted(length, MAX_MESSAGE_BYTES)));
     }
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    Lane lane = length > Frame.MAX_SMALL_BYTES ? Lane.LARGE_REQUESTS : Lane.SMALL;
-    send(new Route(to, lane), Frame.Kind.REQUEST, request, reply);
+    Lane lane = length > MessageFrame.MAX_SMALL_BYTES ? Lane.LARGE_REQUESTS : Lane.SMALL;
+    send(new Route(to, lane), MessageFrame.Kind.REQUEST, request, reply);
     return reply;
   }
 
@@ -128,7 +128,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private void send(
-      Route route, Frame.Kind kind, List<byte[]> body, CompletableFuture<byte[]> reply) {
+      Route route, MessageFrame.Kind kind, List<byte[]> body, CompletableFuture<byte[]> reply) {
     try {
       leastBusy(route).call(kind, body, reply);
     } catch (ChannelException noSocket) {
@@ -167,7 +167,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
             channel,
             tls,
             peer,
-            (ticket, reply) -> send(claimsOf(channel), Frame.Kind.CLAIM, List.of(ticket), reply));
+            (ticket, reply) ->
+                send(claimsOf(channel), MessageFrame.Kind.CLAIM, List.of(ticket), reply));
     connection.attach();
     // Netty logs a stack trace if the loops end between the check and the listener.
     synchronized (loops) {
@@ -197,7 +198,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private void connectByName(Outgoing connection, Address peer) {
     try {
-      Names.Choice choice = names.choose(peer);
+      AddressChoice.Choice choice = names.choose(peer);
       connection.onLoop(() -> connection.askName(choice::keep));
       connect(connection, choice.remote);
     } catch (UnknownHostException e) {

@@ -62,18 +62,18 @@ final class Outgoing extends Connection {
 
   /** May be called from any thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // The chained step only tidies up.
-  void call(Frame.Kind kind, List<byte[]> body, CompletableFuture<byte[]> reply) {
+  void call(MessageFrame.Kind kind, List<byte[]> body, CompletableFuture<byte[]> reply) {
     long callId = lastCallId.incrementAndGet();
-    Frame frame = Frame.of(kind, callId, body);
+    MessageFrame frame = MessageFrame.of(kind, callId, body);
     calls.put(callId, reply);
     boolean accepted = ending.get() == null && onLoop(() -> start(frame));
     if (!accepted) {
       closed("this process is closing its connections");
     }
-    Frame.Header header = frame.header();
+    MessageFrame.Header header = frame.header();
     reply.whenComplete(
         (value, failure) -> {
-          if (calls.remove(callId) != null && kind == Frame.Kind.REQUEST) {
+          if (calls.remove(callId) != null && kind == MessageFrame.Kind.REQUEST) {
             onLoop(() -> giveUp(header));
           }
         });
@@ -85,7 +85,7 @@ final class Outgoing extends Connection {
         && onLoop(
             () -> {
               keepForAWhile();
-              send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
+              send(MessageFrame.of(MessageFrame.Kind.PULSE, 0, MessageFrame.EMPTY));
             });
   }
 
@@ -95,15 +95,15 @@ final class Outgoing extends Connection {
     }
   }
 
-  private void giveUp(Frame.Header request) {
+  private void giveUp(MessageFrame.Header request) {
     if (writer.withdraw(request)) {
       unanswered--;
     } else {
-      send(Frame.of(Frame.Kind.FORFEIT, request.callId(), Frame.EMPTY));
+      send(MessageFrame.of(MessageFrame.Kind.FORFEIT, request.callId(), MessageFrame.EMPTY));
     }
   }
 
-  private void start(Frame frame) {
+  private void start(MessageFrame frame) {
     keepForAWhile();
     idleSeconds = 0;
     unanswered++;
@@ -117,7 +117,7 @@ final class Outgoing extends Connection {
    */
   void askName(Runnable ifOwn) {
     ifNameIsOwn = ifOwn;
-    start(Frame.of(Frame.Kind.NAME, 0, Frame.EMPTY));
+    start(MessageFrame.of(MessageFrame.Kind.NAME, 0, MessageFrame.EMPTY));
   }
 
   private void hearName(String host) {
@@ -167,34 +167,36 @@ final class Outgoing extends Connection {
   }
 
   @Override
-  public FrameReader.Admission admit(Frame.Header header) {
+  public FrameReader.Admission admit(MessageFrame.Header header) {
     return FrameReader.Admission.NOW;
   }
 
   @Override
-  public void receive(Frame frame) {
-    Frame.Kind kind = frame.header().kind();
-    if (kind == Frame.Kind.PULSE) {
+  public void receive(MessageFrame frame) {
+    MessageFrame.Kind kind = frame.header().kind();
+    if (kind == MessageFrame.Kind.PULSE) {
       return;
-    } else if (kind == Frame.Kind.NAME) {
+    } else if (kind == MessageFrame.Kind.NAME) {
       hearName(new String(frame.body(), UTF_8));
       return;
-    } else if (kind == Frame.Kind.REFUSAL) {
+    } else if (kind == MessageFrame.Kind.REFUSAL) {
       refuse(new String(frame.body(), UTF_8));
       return;
     }
-    if (kind != Frame.Kind.REPLY && kind != Frame.Kind.FAILURE && kind != Frame.Kind.TICKET) {
+    if (kind != MessageFrame.Kind.REPLY
+        && kind != MessageFrame.Kind.FAILURE
+        && kind != MessageFrame.Kind.TICKET) {
       throw PermacodeException.damaged("it sent a request in place of a reply");
     }
     unanswered--;
     CompletableFuture<byte[]> reply = calls.remove(frame.header().callId());
     if (reply == null) {
-      if (kind == Frame.Kind.TICKET) {
-        send(Frame.of(Frame.Kind.FORFEIT, 0, frame.body()));
+      if (kind == MessageFrame.Kind.TICKET) {
+        send(MessageFrame.of(MessageFrame.Kind.FORFEIT, 0, frame.body()));
       }
-    } else if (kind == Frame.Kind.REPLY) {
+    } else if (kind == MessageFrame.Kind.REPLY) {
       reply.complete(frame.body());
-    } else if (kind == Frame.Kind.TICKET) {
+    } else if (kind == MessageFrame.Kind.TICKET) {
       claimer.accept(frame.body(), reply);
     } else {
       String why = new String(frame.body(), UTF_8);

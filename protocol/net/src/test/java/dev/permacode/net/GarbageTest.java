@@ -49,9 +49,14 @@ class GarbageTest {
   @Test
   void oversizedFrames() throws IOException {
     for (int length : new int[] {Transport.MAX_MESSAGE_BYTES + 1, Integer.MAX_VALUE, -1}) {
-      assertClosedAfter(stream(new Frame.Header(Frame.Kind.REQUEST, 1, length, 0), Frame.EMPTY));
+      assertClosedAfter(
+          stream(
+              new MessageFrame.Header(MessageFrame.Kind.REQUEST, 1, length, 0),
+              MessageFrame.EMPTY));
     }
-    assertClosedAfter(stream(new Frame.Header(Frame.Kind.PULSE, 1, 1 << 20, 0), Frame.EMPTY));
+    assertClosedAfter(
+        stream(
+            new MessageFrame.Header(MessageFrame.Kind.PULSE, 1, 1 << 20, 0), MessageFrame.EMPTY));
   }
 
   @Test
@@ -60,7 +65,7 @@ class GarbageTest {
     for (int round = 0; round < 1_000; round++) {
       byte[] body = new byte[round % 50 == 0 ? 300_000 : random.nextInt(40)];
       random.nextBytes(body);
-      byte[] bytes = stream(Frame.of(Frame.Kind.REQUEST, round, body).header(), body);
+      byte[] bytes = stream(MessageFrame.of(MessageFrame.Kind.REQUEST, round, body).header(), body);
       bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
       assertClosedAfter(bytes);
     }
@@ -72,13 +77,14 @@ class GarbageTest {
     for (int round = 0; round < 300; round++) {
       byte[] bytes = new byte[40 + random.nextInt(2_000)];
       random.nextBytes(bytes);
-      assertClosedAfter(ByteBuffer.wrap(bytes).put(Frame.PREAMBLE).array());
+      assertClosedAfter(ByteBuffer.wrap(bytes).put(MessageFrame.PREAMBLE).array());
     }
   }
 
-  private static byte[] stream(Frame.Header header, byte[] body) {
-    ByteBuffer out = ByteBuffer.allocate(Frame.PREAMBLE.length + Frame.Header.BYTES + body.length);
-    return out.put(Frame.PREAMBLE).put(header.toBytes()).put(body).array();
+  private static byte[] stream(MessageFrame.Header header, byte[] body) {
+    ByteBuffer out =
+        ByteBuffer.allocate(MessageFrame.PREAMBLE.length + MessageFrame.Header.BYTES + body.length);
+    return out.put(MessageFrame.PREAMBLE).put(header.toBytes()).put(body).array();
   }
 
   private void assertClosedAfter(byte[] bytes) throws IOException {
@@ -87,7 +93,7 @@ class GarbageTest {
       socket.setSoTimeout(20_000);
       try {
         socket.getOutputStream().write(bytes);
-        assertThat(socket.getInputStream().readAllBytes()).startsWith(Frame.PREAMBLE);
+        assertThat(socket.getInputStream().readAllBytes()).startsWith(MessageFrame.PREAMBLE);
       } catch (SocketException reset) {
         assertThat(reset).hasMessageMatching("(?i).*(reset|broken pipe).*");
       }

@@ -138,7 +138,7 @@ class NamesTest {
 
   @Test
   void aLargeReplyIsFetchedFromTheNodeThatHasIt() {
-    byte[] large = new byte[2 * Frame.MAX_SMALL_BYTES];
+    byte[] large = new byte[2 * MessageFrame.MAX_SMALL_BYTES];
     Arrays.fill(large, (byte) 1);
     hosts.put("db", List.of(FIRST, SECOND));
     listen(FIRST, request -> completedFuture(large));

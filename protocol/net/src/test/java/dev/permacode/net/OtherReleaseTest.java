@@ -19,7 +19,7 @@ class OtherReleaseTest {
   @CsvSource({"-1, TOO_OLD, Stop every node", "1, TOO_NEW, later release"})
   void aPeerWithAnotherPreambleIsTooOldOrTooNew(
       int difference, PermacodeException.Kind kind, String phrase) throws IOException {
-    byte[] preamble = Frame.PREAMBLE.clone();
+    byte[] preamble = MessageFrame.PREAMBLE.clone();
     preamble[preamble.length - 1] += (byte) difference;
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         NettyTransport transport = new NettyTransport(1, null)) {

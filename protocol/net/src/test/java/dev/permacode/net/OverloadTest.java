@@ -159,8 +159,8 @@ class OverloadTest {
     try (Socket socket = connect()) {
       socket
           .getOutputStream()
-          .write(new Frame.Header(Frame.Kind.REQUEST, 1, 64 * MIB, 0).toBytes());
-      assertThat(new String(await(socket, Frame.Kind.FAILURE), UTF_8))
+          .write(new MessageFrame.Header(MessageFrame.Kind.REQUEST, 1, 64 * MIB, 0).toBytes());
+      assertThat(new String(await(socket, MessageFrame.Kind.FAILURE), UTF_8))
           .contains("over its limit of " + 16 * MIB);
     }
     assertThatThrownBy(transport.call(at, new byte[16 * MIB + 1])::get)
@@ -172,12 +172,14 @@ class OverloadTest {
   @Test
   void aRequestThatTricklesInGivesUpTheMemoryThatOthersWaitFor() throws Exception {
     try (Socket slow = connect()) {
-      slow.getOutputStream().write(new Frame.Header(Frame.Kind.REQUEST, 1, 4 * MIB, 0).toBytes());
-      await(slow, Frame.Kind.PULSE);
+      slow.getOutputStream()
+          .write(new MessageFrame.Header(MessageFrame.Kind.REQUEST, 1, 4 * MIB, 0).toBytes());
+      await(slow, MessageFrame.Kind.PULSE);
       CompletableFuture<byte[]> other = transport.call(at, new byte[MIB]);
       int seconds = 0;
       try {
-        while (seconds < 20 && slow.getInputStream().readNBytes(Frame.Header.BYTES).length > 0) {
+        while (seconds < 20
+            && slow.getInputStream().readNBytes(MessageFrame.Header.BYTES).length > 0) {
           slow.getOutputStream().write(0);
           seconds++;
         }
@@ -203,8 +205,8 @@ class OverloadTest {
 
   private Socket connect() throws IOException {
     Socket socket = new Socket(at.host(), at.port());
-    socket.getOutputStream().write(Frame.PREAMBLE);
-    socket.getInputStream().readNBytes(Frame.PREAMBLE.length);
+    socket.getOutputStream().write(MessageFrame.PREAMBLE);
+    socket.getInputStream().readNBytes(MessageFrame.PREAMBLE.length);
     return socket;
   }
 
@@ -214,17 +216,19 @@ class OverloadTest {
     for (int callId = 1; callId <= times; callId++) {
       socket
           .getOutputStream()
-          .write(Frame.of(Frame.Kind.REQUEST, callId, request).header().toBytes());
+          .write(MessageFrame.of(MessageFrame.Kind.REQUEST, callId, request).header().toBytes());
       socket.getOutputStream().write(request);
     }
-    socket.getOutputStream().write(Frame.of(Frame.Kind.NAME, 0, Frame.EMPTY).header().toBytes());
-    await(socket, Frame.Kind.NAME);
+    socket
+        .getOutputStream()
+        .write(MessageFrame.of(MessageFrame.Kind.NAME, 0, MessageFrame.EMPTY).header().toBytes());
+    await(socket, MessageFrame.Kind.NAME);
   }
 
-  private static byte[] await(Socket socket, Frame.Kind kind) throws IOException {
+  private static byte[] await(Socket socket, MessageFrame.Kind kind) throws IOException {
     while (true) {
-      Frame.Header header =
-          Frame.Header.parse(socket.getInputStream().readNBytes(Frame.Header.BYTES));
+      MessageFrame.Header header =
+          MessageFrame.Header.parse(socket.getInputStream().readNBytes(MessageFrame.Header.BYTES));
       byte[] body = socket.getInputStream().readNBytes(header.length());
       if (header.kind() == kind) {
         return body;

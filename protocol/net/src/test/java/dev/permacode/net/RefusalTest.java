@@ -128,7 +128,7 @@ class RefusalTest {
     Address at = listen(node);
     try (Socket socket = new Socket(at.host(), at.port())) {
       socket.getOutputStream().write("POST / HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
-      assertThat(socket.getInputStream().readAllBytes()).startsWith(Frame.PREAMBLE);
+      assertThat(socket.getInputStream().readAllBytes()).startsWith(MessageFrame.PREAMBLE);
     }
     assertThat(served).isEmpty();
   }
@@ -190,7 +190,7 @@ class RefusalTest {
       CompletableFuture<byte[]> first = caller.call(at, HELLO);
       try (Socket socket = plain.accept()) {
         Instant before = Instant.now();
-        socket.getOutputStream().write(Frame.PREAMBLE);
+        socket.getOutputStream().write(MessageFrame.PREAMBLE);
         assertDenied(first, "does not use TLS");
         // A call that dials stays open, since nobody answers.
         for (var retry = caller.call(at, HELLO); retry.isDone(); retry = caller.call(at, HELLO)) {

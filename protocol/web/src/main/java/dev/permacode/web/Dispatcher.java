@@ -26,9 +26,9 @@ final class Dispatcher implements HttpHandler {
   private final Map<String, Route> routes = new TreeMap<>();
   private final SiteGuard guard;
   private final PortSecurity security;
-  private final Workers workers;
+  private final RequestThreads workers;
 
-  Dispatcher(List<Route> routes, SiteGuard guard, PortSecurity security, Workers workers) {
+  Dispatcher(List<Route> routes, SiteGuard guard, PortSecurity security, RequestThreads workers) {
     this.workers = workers;
     routes.forEach(route -> this.routes.put(route.path(), route));
     this.guard = guard;
@@ -103,14 +103,14 @@ final class Dispatcher implements HttpHandler {
     if (guard.knowsName(exchange.getRequestHeaders())) {
       return route;
     }
-    return Checks.underAnyName(route).orElseThrow(SiteGuard::unknownName);
+    return HealthRoutes.underAnyName(route).orElseThrow(SiteGuard::unknownName);
   }
 
   /** Kubernetes can show no certificate, and learns only that the process answers. */
   private static boolean isProbe(HttpExchange exchange, String method) {
     if (!(exchange instanceof HttpsExchange tls
         && method.equals("GET")
-        && Checks.HEALTH.equals(exchange.getRequestURI().getPath()))) {
+        && HealthRoutes.HEALTH.equals(exchange.getRequestURI().getPath()))) {
       return false;
     }
     try {
@@ -130,7 +130,7 @@ final class Dispatcher implements HttpHandler {
 
   /** Answers, unless the body is too large. */
   private boolean follow(Route route, HttpExchange exchange) throws IOException {
-    try (Gate.Pass pass = route.gate().enter()) {
+    try (RequestGate.Pass pass = route.gate().enter()) {
       WebResponse response = answer(route, exchange, pass);
       if (response == null) {
         return false;
@@ -142,7 +142,7 @@ final class Dispatcher implements HttpHandler {
   }
 
   /** A method of its own, so that the body is not held while the answer is written. */
-  private @Nullable WebResponse answer(Route route, HttpExchange exchange, Gate.Pass pass)
+  private @Nullable WebResponse answer(Route route, HttpExchange exchange, RequestGate.Pass pass)
       throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(route.maxBodyBytes() + 1);
     // The credential may have expired while the request waited, or its body came.
@@ -175,7 +175,7 @@ final class Dispatcher implements HttpHandler {
       exchange.sendResponseHeaders(response.status(), -1);
     } else {
       exchange.sendResponseHeaders(response.status(), response.body().length);
-      Delivery.write(response.body(), exchange.getResponseBody(), LONGEST_STALL);
+      BodyDelivery.write(response.body(), exchange.getResponseBody(), LONGEST_STALL);
       skipBody(exchange);
     }
   }

@@ -5,7 +5,7 @@ import java.io.IOException;
 
 /** A path, the role that it needs, and what answers it. */
 public record Route(
-    String method, String path, Role role, int maxBodyBytes, Gate gate, Handler handler) {
+    String method, String path, Role role, int maxBodyBytes, RequestGate gate, Handler handler) {
   /** It may block. A {@code PermacodeException} becomes a status and its sentence. */
   @FunctionalInterface
   public interface Handler {
@@ -14,15 +14,15 @@ public record Route(
 
   /** It must change nothing, since a link on any site can lead a browser here. */
   public static Route get(String path, Role role, Handler handler) {
-    return new Route("GET", path, role, 0, Gate.OPEN, handler);
+    return new Route("GET", path, role, 0, RequestGate.OPEN, handler);
   }
 
   /** The body must be sent as {@code application/json}. */
   public static Route post(String path, Role role, int maxBodyBytes, Handler handler) {
-    return new Route("POST", path, role, maxBodyBytes, Gate.OPEN, handler);
+    return new Route("POST", path, role, maxBodyBytes, RequestGate.OPEN, handler);
   }
 
-  public Route behind(Gate gate) {
+  public Route behind(RequestGate gate) {
     return new Route(method, path, role, maxBodyBytes, gate, handler);
   }
 }

@@ -10,7 +10,7 @@ import java.util.Optional;
  * @param caller none without TLS
  * @param pass by which it came through the route's gate
  */
-public record WebRequest(byte[] body, Optional<Identity> caller, Gate.Pass pass) {
+public record WebRequest(byte[] body, Optional<Identity> caller, RequestGate.Pass pass) {
   public Limits limits() {
     return caller.map(Identity::limits).orElse(Limits.NONE);
   }

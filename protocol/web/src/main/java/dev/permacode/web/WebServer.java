@@ -54,10 +54,10 @@ public final class WebServer implements AutoCloseable {
   }
 
   private final HttpServer server;
-  private final Workers workers;
+  private final RequestThreads workers;
   private final Address address;
 
-  private WebServer(HttpServer server, String host, Workers workers) {
+  private WebServer(HttpServer server, String host, RequestThreads workers) {
     this.workers = workers;
     this.server = server;
     address = new Address(host, server.getAddress().getPort());
@@ -82,17 +82,17 @@ public final class WebServer implements AutoCloseable {
     System.getProperties().replace(MAX_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(connections));
     int share = (int) Math.min(requests, connections / 4);
     System.getProperties().replace(MAX_IDLE_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(share));
-    return start(address, names, security, routes, new Workers(share));
+    return start(address, names, security, routes, new RequestThreads(share));
   }
 
   /**
-   * Answers each connection's request at once. Costly routes belong behind a {@link Gate}.
+   * Answers each connection's request at once. Costly routes belong behind a {@link RequestGate}.
    *
    * @param names by which it may also be called without TLS
    */
   public static WebServer start(
       Address address, List<String> names, PortSecurity security, List<Route> routes) {
-    return start(address, names, security, routes, new Workers(Integer.MAX_VALUE));
+    return start(address, names, security, routes, new RequestThreads(Integer.MAX_VALUE));
   }
 
   private static WebServer start(
@@ -100,7 +100,7 @@ public final class WebServer implements AutoCloseable {
       List<String> names,
       PortSecurity security,
       List<Route> routes,
-      Workers workers) {
+      RequestThreads workers) {
     MetricsPage.preload();
     InetSocketAddress local = security.resolve(address);
     Credential credential = security.credential().orElse(null);

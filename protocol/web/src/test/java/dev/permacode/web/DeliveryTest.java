@@ -14,7 +14,7 @@ class DeliveryTest {
     Pipe pipe = Pipe.open();
     try (var _ = pipe.source();
         var out = Channels.newOutputStream(pipe.sink())) {
-      assertThatThrownBy(() -> Delivery.write(new byte[4 << 20], out, Duration.ofMillis(100)))
+      assertThatThrownBy(() -> BodyDelivery.write(new byte[4 << 20], out, Duration.ofMillis(100)))
           .isInstanceOf(ClosedChannelException.class);
     } finally {
       Thread.interrupted();

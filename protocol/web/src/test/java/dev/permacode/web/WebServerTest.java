@@ -34,8 +34,8 @@ class WebServerTest {
   private final AtomicInteger loads = new AtomicInteger();
   private final List<Route> routes =
       List.of(
-          Checks.health(),
-          Checks.ready(() -> "a secret"),
+          HealthRoutes.health(),
+          HealthRoutes.ready(() -> "a secret"),
           Route.get("/d/a", Role.READ, _ -> WebResponse.text(200, "é")),
           Route.get(
               "/missing",

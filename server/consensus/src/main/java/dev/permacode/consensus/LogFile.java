@@ -63,9 +63,9 @@ final class LogFile implements AutoCloseable {
       for (LogPage page; (page = readPage(in, end, size)) != null; ) {
         log =
             log == null
-                ? Pages.begin(page.head().orElseThrow(), born -> disk.wasBornAt(NAME, born))
+                ? LogPages.begin(page.head().orElseThrow(), born -> disk.wasBornAt(NAME, born))
                 : log;
-        Pages.replay(page, log);
+        LogPages.replay(page, log);
         end = in.position();
         commit = page.commit();
       }
@@ -121,7 +121,7 @@ final class LogFile implements AutoCloseable {
   /** Returns once it would survive a power loss. After a failure, only a whole log may follow. */
   void save(Log.Unsaved state) {
     if (!state.whole()) {
-      write(Pages.of(state, state.first(), state.entries()));
+      write(LogPages.of(state, state.first(), state.entries()));
       Objects.requireNonNull(file).sync();
       // A restart reads whatever has the name, which may by now be a copy of the file, or nothing.
       if (!disk.size(NAME).equals(OptionalLong.of(end))) {
@@ -135,13 +135,13 @@ final class LogFile implements AutoCloseable {
     file = draft;
     end = 0;
     checksum.reset();
-    write(Pages.first(state, disk.born(DRAFT)));
+    write(LogPages.first(state, disk.born(DRAFT)));
     List<Entry> page;
     int done = 0;
     // The last page is empty, so that damage to the one before can't pass for a torn write.
     do {
       page = Entry.batch(state.entries().subList(done, state.entries().size()), PAGE_BYTES);
-      write(Pages.of(state, state.first() + done, page));
+      write(LogPages.of(state, state.first() + done, page));
       done += page.size();
     } while (!page.isEmpty());
     draft.sync();

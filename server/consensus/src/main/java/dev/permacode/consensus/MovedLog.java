@@ -15,7 +15,7 @@ final class MovedLog {
   private MovedLog() {}
 
   /** Takes one batch of its entries, if the gate needs them. */
-  static void fetchIfDue(Voter voter, Post post, Survey survey) {
+  static void fetchIfDue(Voter voter, Post post, VoterSurvey survey) {
     survey.absences().logToFetch().ifPresent(source -> fetch(voter, post, survey.own(), source));
   }
 

@@ -47,7 +47,7 @@ class AbsencesTest {
   private static Absences whileTheFirstIsSilent(Absences.Word word, List<Address> nodes) {
     Reply.Status own = status(new Peer(5, THIRD), 0);
     Map<Address, Reply.Status> answers = Map.of(THIRD, own, SECOND, status(new Peer(9, SECOND), 1));
-    return new Survey(own, answers, Map.of(FIRST, "it is silent"), word, nodes).absences();
+    return new VoterSurvey(own, answers, Map.of(FIRST, "it is silent"), word, nodes).absences();
   }
 
   @Test

@@ -8,8 +8,8 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.server.Node;
-import dev.permacode.web.Checks;
-import dev.permacode.web.Gate;
+import dev.permacode.web.HealthRoutes;
+import dev.permacode.web.RequestGate;
 import dev.permacode.web.Route;
 import dev.permacode.web.WebResponse;
 import dev.permacode.web.WebServer;
@@ -37,7 +37,7 @@ public final class Monitor {
             PAGE_LIFE,
             () -> WebResponse.html(StatusPage.render(node.clusterStatus(false))));
     Semaphore turns = new Semaphore(COSTLY_AT_ONCE, true);
-    Gate costly =
+    RequestGate costly =
         () -> {
           try {
             turns.acquire();
@@ -54,9 +54,10 @@ public final class Monitor {
         List.of(
             Route.get("/", Role.READ, _ -> page.get()),
             Route.get("/metrics", Role.READ, _ -> metrics(node, security)),
-            Checks.health(),
-            Checks.ready(node::unready),
-            Checks.of("/restartable", () -> obstacleToRestart(node), "One node may be restarted.")
+            HealthRoutes.health(),
+            HealthRoutes.ready(node::unready),
+            HealthRoutes.of(
+                    "/restartable", () -> obstacleToRestart(node), "One node may be restarted.")
                 .behind(costly)));
   }
 

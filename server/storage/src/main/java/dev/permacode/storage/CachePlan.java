@@ -3,7 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.cache.UnsavedPages;
-import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.RunFilter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,12 +34,12 @@ public final class CachePlan {
 
   /** Has the cache keep as much as fits, with filters for the runs that don't. */
   public void keep(Cache cache, BooleanSupplier mayGoOn) {
-    List<List<Run>> runs = shards.keySet().stream().map(shard -> shard.index.runs()).toList();
+    List<List<IndexRun>> runs = shards.keySet().stream().map(shard -> shard.index.runs()).toList();
     long room = cache.leastKeptBytes() - cache.capacity() / CACHE_PER_NEWEST_STRINGS;
-    Map<Run, UnsavedPages> filters = new LinkedHashMap<>();
+    Map<IndexRun, UnsavedPages> filters = new LinkedHashMap<>();
     FilterSizes.choose(runs, room)
         .forEach((run, pages) -> filters.put(run, pagesOfFilter(run, pages, cache)));
-    for (Run run : runs.stream().flatMap(List::stream).toList()) {
+    for (IndexRun run : runs.stream().flatMap(List::stream).toList()) {
       if (run.filter().filter(its -> !its.pages().equals(filters.get(run))).isPresent()) {
         run.setFilter(null);
       }
@@ -49,7 +49,7 @@ public final class CachePlan {
         (shard, indexes) -> indexes.reading(() -> buildFilters(shard, filters, mayGoOn)));
   }
 
-  private static UnsavedPages pagesOfFilter(Run run, int count, Cache cache) {
+  private static UnsavedPages pagesOfFilter(IndexRun run, int count, Cache cache) {
     return run.filter()
         .map(RunFilter::pages)
         .filter(pages -> pages.count() == count && pages.isWhole())
@@ -57,8 +57,8 @@ public final class CachePlan {
   }
 
   private static void buildFilters(
-      ShardHolding shard, Map<Run, UnsavedPages> filters, BooleanSupplier mayGoOn) {
-    for (Run run : shard.index.runs()) {
+      ShardHolding shard, Map<IndexRun, UnsavedPages> filters, BooleanSupplier mayGoOn) {
+    for (IndexRun run : shard.index.runs()) {
       UnsavedPages pages = filters.get(run);
       if (pages != null && run.filter().isEmpty()) {
         RunFilter.build(run, pages, mayGoOn);
@@ -77,14 +77,14 @@ public final class CachePlan {
    * All that lookups can read, but for the filtered runs. The index and the slabs' contents come
    * first, and then the newer strings, which return oftenest.
    */
-  private Ranges ranges(Set<Run> filtered) {
+  private Ranges ranges(Set<IndexRun> filtered) {
     Ranges ranges = new Ranges();
     filtered.forEach(run -> run.wantOutline(ranges));
     // Each key asks every run, so the largest have the fewest questions for each page.
     shards.keySet().stream()
         .flatMap(shard -> shard.index.runs().stream())
         .filter(run -> !filtered.contains(run))
-        .sorted(Comparator.comparingLong(Run::bytes))
+        .sorted(Comparator.comparingLong(IndexRun::bytes))
         .forEach(run -> run.wantAll(ranges));
     List<Piece> pieces = new ArrayList<>();
     for (ShardHolding shard : shards.keySet()) {

@@ -125,7 +125,7 @@ public final class Compaction {
         // A merge goes by the chains, and so can't shrink what lies past a missing version.
         for (Slab slab : shard.isBehind() ? shard.slabs().toList() : List.<Slab>of()) {
           if (counted.add(slab)) {
-            liveBytes.merge(slab.file(), slab.header().pages() * Pages.STORED_BYTES, Long::sum);
+            liveBytes.merge(slab.file(), slab.header().pages() * SlabPages.STORED_BYTES, Long::sum);
             beyondAGap.add(slab.file());
           }
         }

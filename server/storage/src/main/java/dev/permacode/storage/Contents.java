@@ -19,7 +19,7 @@ record Contents(
     PagedSpans.Groups spanGroups) {
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter(Pages.DATA_BYTES);
+    ByteWriter out = new ByteWriter(SlabPages.DATA_BYTES);
     out.writeVarints(blockOrdinals);
     out.writeLongs(blockOffsets);
     out.writeVarints(blockLengths);

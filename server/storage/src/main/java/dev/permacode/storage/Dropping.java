@@ -36,7 +36,7 @@ final class Dropping {
       searchCounted = true;
     }
     if (size <= checkedSize
-        || new Rivals(spec, slab, chain, checkedSize, size, this::drop).find()) {
+        || new RivalStrings(spec, slab, chain, checkedSize, size, this::drop).find()) {
       checkedSize = size;
     }
   }

@@ -2,7 +2,7 @@ package dev.permacode.storage;
 
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
-import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.IndexRun;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +27,7 @@ final class FilterSizes {
   /** A filter that is larger, beside its run, is not worth the reads for the keys that pass. */
   private static final double MOST_SHARE_OF_RUN = 2 / 3.0;
 
-  private record Candidate(Run run, long entriesOfShard) {
+  private record Candidate(IndexRun run, long entriesOfShard) {
     /** Every key asks every run, so the smaller a run, the fewer keys are let pass. */
     int pages(double bits) {
       double halvings = Math.log((double) entriesOfShard / run.count()) / Math.log(2);
@@ -43,7 +43,7 @@ final class FilterSizes {
   private FilterSizes() {}
 
   /** The pages of each filter, for these shards' runs in so many bytes. */
-  static Map<Run, Integer> choose(List<List<Run>> shards, long room) {
+  static Map<IndexRun, Integer> choose(List<List<IndexRun>> shards, long room) {
     List<Candidate> largestFirst =
         shards.stream()
             .flatMap(runs -> runs.stream().map(run -> new Candidate(run, runs.getLast().endRank())))
@@ -51,7 +51,7 @@ final class FilterSizes {
             .sorted(Comparator.comparingLong(each -> -each.run.bytes()))
             .toList();
     long excess = largestFirst.stream().mapToLong(each -> each.run.bytes()).sum() - room;
-    Map<Run, Integer> chosen = new LinkedHashMap<>();
+    Map<IndexRun, Integer> chosen = new LinkedHashMap<>();
     long saved = 0;
     for (double bits = MOST_BITS; saved < excess && bits > STEP_BITS; bits -= STEP_BITS) {
       chosen.clear();

@@ -6,7 +6,7 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.HeldPages;
-import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.IndexRun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -116,7 +116,7 @@ public final class Finder {
     this.indexes = holdings.indexes();
     this.secondHash = secondHash;
     this.held = new HeldPages(indexes.hasOutgrownCache() ? holdings.cache().bytesForASearch() : 0);
-    this.first = new Lookup(holdings, hash, Run.Copy.FIRST, held);
+    this.first = new Lookup(holdings, hash, IndexRun.Copy.FIRST, held);
     this.batch = indexes.hasOutgrownCache() ? BATCH_FROM_DISK : BATCH_IN_MEMORY;
   }
 
@@ -223,7 +223,7 @@ public final class Finder {
   /** The part is of the misses' keys. */
   private void confirm(SecondSearch search, Part part, long size, Misses misses) {
     if (second == null) {
-      second = new Lookup(holdings, secondHash, Run.Copy.SECOND, held);
+      second = new Lookup(holdings, secondHash, IndexRun.Copy.SECOND, held);
     }
     Lookup lookup = second;
     indexes.reading(

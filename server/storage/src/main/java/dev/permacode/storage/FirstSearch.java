@@ -2,9 +2,9 @@ package dev.permacode.storage;
 
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.OpenBlock;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Outline.Cell;
 import dev.permacode.storage.index.Pairs;
-import dev.permacode.storage.index.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -154,7 +154,7 @@ final class FirstSearch {
     List<Lookup.Probe> probes = new ArrayList<>();
     for (int i = 0; i < ends.length; i++) {
       ShardIndex.View view = parts.get(i).view;
-      List<Run> runs = view.runs();
+      List<IndexRun> runs = view.runs();
       if (starts[i] < ends[i] && depth < runs.size() && runs.get(depth).firstRank() < counts[i]) {
         probes.add(new Lookup.Probe(view.ranks(), runs.get(depth), starts[i], ends[i]));
       }

@@ -6,8 +6,8 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.IndexFile;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.MergeRule;
-import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunMerge;
 import dev.permacode.storage.index.RunOutput;
 import java.time.Duration;
@@ -48,7 +48,7 @@ public final class IndexUpkeep {
   private static final long SHORT_STRING_BYTES = 128;
 
   /** What goes into one file together, and about how many bytes that is. */
-  private record Job(long bytes, Function<RunOutput, List<Run>> writing) {}
+  private record Job(long bytes, Function<RunOutput, List<IndexRun>> writing) {}
 
   private final Scheduler scheduler;
   private final PackHoldings holdings;
@@ -163,7 +163,7 @@ public final class IndexUpkeep {
         holdings.readingChain(
             shard::chain, chain -> shard.index.view(spec, chain).unindexed(Long.MAX_VALUE));
     long bytes = missing * Indexes.BYTES_PER_ENTRY;
-    Function<RunOutput, List<Run>> writing =
+    Function<RunOutput, List<IndexRun>> writing =
         output -> {
           pace.accept(bytes);
           return holdings.readingChain(shard::chain, chain -> build(shard, chain, output));
@@ -171,7 +171,7 @@ public final class IndexUpkeep {
     return missing == 0 ? Stream.of() : Stream.of(new Job(bytes, writing));
   }
 
-  private List<Run> build(ShardHolding shard, Chain chain, RunOutput output) {
+  private List<IndexRun> build(ShardHolding shard, Chain chain, RunOutput output) {
     try {
       ShardIndex.View view = shard.index.view(spec, chain);
       shard.index.aimAt(chain);
@@ -188,12 +188,12 @@ public final class IndexUpkeep {
   }
 
   private Stream<Job> merging(ShardHolding shard, Set<IndexFile> wasteful, LongConsumer pace) {
-    List<Run> runs = shard.index.claim();
+    List<IndexRun> runs = shard.index.claim();
     // On the disk each run would cost a stand-in reads.
     boolean costly = indexes.hasOutgrownCache() || runs.size() > MANY_VERSIONS / 2;
-    List<Run> due =
+    List<IndexRun> due =
         MergeRule.choose(runs, costly ? Long.MAX_VALUE : shard.index.searchedKeys.get());
-    Stream<List<Run>> moved =
+    Stream<List<IndexRun>> moved =
         runs.stream()
             .filter(run -> !due.contains(run) && run.file().map(wasteful::contains).orElse(true))
             .map(List::of);
@@ -203,14 +203,15 @@ public final class IndexUpkeep {
         .map(
             inputs ->
                 new Job(
-                    inputs.stream().mapToLong(Run::bytes).sum(),
+                    inputs.stream().mapToLong(IndexRun::bytes).sum(),
                     output -> List.of(RunMerge.merge(inputs, compact, output, pace))));
   }
 
   private static boolean hasShortStrings(Chain chain) {
     return chain.links().stream()
             .mapToLong(
-                link -> link.liveBytes() - SHORT_STRING_BYTES * link.count() - Pages.STORED_BYTES)
+                link ->
+                    link.liveBytes() - SHORT_STRING_BYTES * link.count() - SlabPages.STORED_BYTES)
             .sum()
         <= 0;
   }

@@ -10,7 +10,7 @@ import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.DamagedRun;
 import dev.permacode.storage.index.IndexFile;
 import dev.permacode.storage.index.IndexFileWriter;
-import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.RunMerge;
 import dev.permacode.storage.index.RunOutput;
 import java.lang.System.Logger.Level;
@@ -80,7 +80,7 @@ final class Indexes {
 
   /** Gives each shard the longest runs that its files have. */
   void open(List<String> names) {
-    List<Run> found = new ArrayList<>();
+    List<IndexRun> found = new ArrayList<>();
     for (String name : names) {
       if (name.startsWith(spec.identity()) && name.endsWith(IndexFile.SUFFIX)) {
         try {
@@ -91,7 +91,8 @@ final class Indexes {
         }
       }
     }
-    found.sort(Comparator.comparingLong(Run::firstRank).thenComparingLong(run -> -run.count()));
+    found.sort(
+        Comparator.comparingLong(IndexRun::firstRank).thenComparingLong(run -> -run.count()));
     publish(found);
     measure();
   }
@@ -107,7 +108,7 @@ final class Indexes {
 
   void measure() {
     outgrownCache = holdings.bytes() / spec.replicas() > cache.capacity();
-    stringsOnHeap.set(runs().filter(run -> run.file().isEmpty()).mapToLong(Run::count).sum());
+    stringsOnHeap.set(runs().filter(run -> run.file().isEmpty()).mapToLong(IndexRun::count).sum());
   }
 
   /** Keeps the files open for the work, and does it again without any that it finds damaged. */
@@ -136,7 +137,7 @@ final class Indexes {
   /** Gives up a run, with all the others in its file. */
   void drop(DamagedRun damage) {
     LOG.log(Level.WARNING, "{0} It will be built again.", damage.getMessage());
-    Run bad = damage.run();
+    IndexRun bad = damage.run();
     for (ShardHolding shard : holdings.shards()) {
       shard.index.dropFrom(
           run -> run.equals(bad) || (bad.file().isPresent() && run.file().equals(bad.file())));
@@ -147,7 +148,7 @@ final class Indexes {
   /** Gives up the files that have rotted on the disk, before a search needs them. */
   void checkOnDisk(LongConsumer pace) {
     for (IndexFile file : usage().keySet()) {
-      List<Run> inUse = runsIn(file);
+      List<IndexRun> inUse = runsIn(file);
       try {
         if (!inUse.isEmpty()) {
           file.checkOnDisk(cache, inUse, pace);
@@ -161,7 +162,7 @@ final class Indexes {
     }
   }
 
-  private List<Run> runsIn(IndexFile file) {
+  private List<IndexRun> runsIn(IndexFile file) {
     return runs().filter(run -> run.file().equals(Optional.of(file))).toList();
   }
 
@@ -189,7 +190,8 @@ final class Indexes {
   private void extend(ShardIndex index, Chain chain, long size) {
     View view = index.view(spec, chain);
     long missing = view.unindexed(size);
-    Function<RunOutput, List<Run>> building = output -> ShardIndex.build(spec, view, size, output);
+    Function<RunOutput, List<IndexRun>> building =
+        output -> ShardIndex.build(spec, view, size, output);
     if (missing == 0) {
       return;
     }
@@ -199,7 +201,7 @@ final class Indexes {
     if (toIndex <= MOST_STRINGS_ONTO_HEAP && stringsOnHeap.get() < MOST_STRINGS_ON_HEAP) {
       write(RunOutput.onHeap(scheduler), building);
       stringsOnHeap.addAndGet(toIndex);
-      List<Run> due = index.dueOnHeap();
+      List<IndexRun> due = index.dueOnHeap();
       if (!due.isEmpty()) {
         write(
             RunOutput.onHeap(scheduler), out -> List.of(RunMerge.merge(due, false, out, _ -> {})));
@@ -219,23 +221,23 @@ final class Indexes {
   /**
    * Writes runs of up to so many bytes, and gives them to their shards. Strings have first call.
    */
-  void writeFile(long bytes, Priority priority, Function<RunOutput, List<Run>> writing) {
+  void writeFile(long bytes, Priority priority, Function<RunOutput, List<IndexRun>> writing) {
     if (cache.disk().freeBytes() < 2 * bytes) {
       throw new PermacodeException(Kind.DISK_FULL, "There is no room for an index.");
     }
     write(new IndexFileWriter(scheduler, cache, spec, priority), writing);
   }
 
-  private void write(RunOutput output, Function<RunOutput, List<Run>> writing) {
+  private void write(RunOutput output, Function<RunOutput, List<IndexRun>> writing) {
     try (output) {
-      List<Run> written = writing.apply(output);
+      List<IndexRun> written = writing.apply(output);
       output.finish(written);
       publish(written);
     }
   }
 
-  private synchronized void publish(List<Run> runs) {
-    for (Run run : runs) {
+  private synchronized void publish(List<IndexRun> runs) {
+    for (IndexRun run : runs) {
       holdings.find(run.shard()).ifPresent(shard -> shard.index.add(run));
       mayHaveUnusedFiles |= run.file().map(files::add).orElse(false);
     }
@@ -244,7 +246,7 @@ final class Indexes {
     }
   }
 
-  private Stream<Run> runs() {
+  private Stream<IndexRun> runs() {
     return holdings.shards().stream().flatMap(shard -> shard.index.runs().stream());
   }
 

@@ -111,7 +111,7 @@ record Link(
 
   /** The stored bytes, less the share of dropped strings. */
   long liveBytes() {
-    long stored = slab.header().pages() * Pages.STORED_BYTES;
+    long stored = slab.header().pages() * SlabPages.STORED_BYTES;
     return (long) ((double) stored * count() / slab.header().count());
   }
 }

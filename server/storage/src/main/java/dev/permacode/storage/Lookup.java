@@ -7,9 +7,9 @@ import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.index.HeldPages;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Outline.Cell;
 import dev.permacode.storage.index.Pairs;
-import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunFilter;
 import dev.permacode.storage.index.RunReader;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class Lookup {
   private static final int NEIGHBOURS = 32;
 
   /** The wanted {@code from} to {@code to}, which are at least one, and where to look for them. */
-  record Probe(Ranks ranks, Run run, int from, int to) {}
+  record Probe(Ranks ranks, IndexRun run, int from, int to) {}
 
   /** Hears of each comparison. The code is {@link Codes#NONE} if the strings differ. */
   interface Outcome {
@@ -37,7 +37,7 @@ final class Lookup {
   }
 
   /** The matches {@code from} to {@code to}, which are from one run and in its order. */
-  private record Group(Ranks ranks, Run run, int from, int to) {}
+  private record Group(Ranks ranks, IndexRun run, int from, int to) {}
 
   /** Pairs of a fingerprint and a key, which the search fills in. Those of a probe are sorted. */
   final Pairs wanted = new Pairs();
@@ -48,7 +48,7 @@ final class Lookup {
   private final int shards;
   private final Cache cache;
 
-  private final Run.Copy copy;
+  private final IndexRun.Copy copy;
   private final RunReader index;
   private final StringSearch stored;
   private final Ranges ranges = new Ranges();
@@ -56,7 +56,7 @@ final class Lookup {
   private final Pairs matches = new Pairs();
   private final List<Group> groups = new ArrayList<>();
 
-  Lookup(PackHoldings holdings, KeyedHash hash, Run.Copy copy, HeldPages held) {
+  Lookup(PackHoldings holdings, KeyedHash hash, IndexRun.Copy copy, HeldPages held) {
     this.shards = holdings.spec().shards();
     this.cache = holdings.cache();
 
@@ -66,7 +66,7 @@ final class Lookup {
         new StringSearch(
             holdings.spec(),
             hash,
-            copy == Run.Copy.FIRST ? Slab::open : Slab::openAgain,
+            copy == IndexRun.Copy.FIRST ? Slab::open : Slab::openAgain,
             holdings.indexes().hasOutgrownCache());
   }
 

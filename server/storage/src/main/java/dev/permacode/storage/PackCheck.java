@@ -149,7 +149,7 @@ final class PackCheck {
           .cache()
           .inTurn(
               priority, pages.length, () -> stored.read(extent.position(), pages, 0, pages.length));
-      if (!Pages.isSoundExtent(pages, slab.header().salt(), extent.number())) {
+      if (!SlabPages.isSoundExtent(pages, slab.header().salt(), extent.number())) {
         faults.put(slab, "has a bad page");
       }
     } catch (PermacodeException e) {

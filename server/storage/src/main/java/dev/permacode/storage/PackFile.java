@@ -165,7 +165,7 @@ final class PackFile implements StoredFile {
   void noteComplete(int directoryBytes) {
     size = file.size();
     long pages = slabs().stream().mapToLong(slab -> slab.header().pages()).sum();
-    hasStrayPages = size - directoryBytes > pages * Pages.STORED_BYTES;
+    hasStrayPages = size - directoryBytes > pages * SlabPages.STORED_BYTES;
   }
 
   /** Whether a build or a copy that failed has left pages here, which no slab accounts for. */

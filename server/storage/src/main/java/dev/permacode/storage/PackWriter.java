@@ -92,7 +92,7 @@ final class PackWriter implements AutoCloseable {
   /** Writes one extent of a slab that another node built, and returns where. */
   long appendCopy(SlabHeader header, int extent, byte[] pages) {
     if (pages.length != header.extentBytes(extent)
-        || !Pages.isSoundExtent(pages, header.salt(), extent)) {
+        || !SlabPages.isSoundExtent(pages, header.salt(), extent)) {
       throw PermacodeException.damaged("A copy of shard " + header.shard() + " arrived damaged.");
     }
     return append(pages, pages.length);

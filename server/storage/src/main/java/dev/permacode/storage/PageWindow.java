@@ -13,7 +13,7 @@ final class PageWindow implements BlockReader.Window {
   private static final int SPARE_PAGES = 32;
 
   private @Nullable Slab slab;
-  private byte[] bytes = new byte[2 * Pages.STORED_BYTES + SPARE_BYTES];
+  private byte[] bytes = new byte[2 * SlabPages.STORED_BYTES + SPARE_BYTES];
   private long start;
   private long end;
 
@@ -37,23 +37,25 @@ final class PageWindow implements BlockReader.Window {
   }
 
   private void load(long offset, int length) {
-    long firstPage = offset >>> Pages.SHIFT;
-    int pages = (int) (((offset + length + Pages.DATA_BYTES - 1) >>> Pages.SHIFT) - firstPage);
+    long firstPage = offset >>> SlabPages.SHIFT;
+    int pages =
+        (int) (((offset + length + SlabPages.DATA_BYTES - 1) >>> SlabPages.SHIFT) - firstPage);
     byte[] previous = bytes;
-    if (bytes.length < pages * Pages.STORED_BYTES + SPARE_BYTES) {
-      bytes = new byte[(pages + Math.min(pages, SPARE_PAGES)) * Pages.STORED_BYTES + SPARE_BYTES];
+    if (bytes.length < pages * SlabPages.STORED_BYTES + SPARE_BYTES) {
+      bytes =
+          new byte[(pages + Math.min(pages, SPARE_PAGES)) * SlabPages.STORED_BYTES + SPARE_BYTES];
     }
     int page = 0;
-    long firstByte = firstPage << Pages.SHIFT;
+    long firstByte = firstPage << SlabPages.SHIFT;
     if (firstByte >= start && firstByte < end) {
       int kept = (int) (end - firstByte);
       System.arraycopy(previous, (int) (firstByte - start), bytes, 0, kept);
-      page = kept >>> Pages.SHIFT;
+      page = kept >>> SlabPages.SHIFT;
     }
     end = -1;
     Objects.requireNonNull(slab)
-        .readPages(firstPage + page, pages - page, bytes, page << Pages.SHIFT);
+        .readPages(firstPage + page, pages - page, bytes, page << SlabPages.SHIFT);
     start = firstByte;
-    end = firstByte + ((long) pages << Pages.SHIFT);
+    end = firstByte + ((long) pages << SlabPages.SHIFT);
   }
 }

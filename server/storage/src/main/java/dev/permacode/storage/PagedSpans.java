@@ -73,7 +73,7 @@ final class PagedSpans implements Segments {
           skips,
           i -> all.codes()[from + i + 1] - all.codes()[from + i] - all.lengths()[from + i] + 1);
       byte[] packed = PackedCodes.pack(skips);
-      ByteWriter out = new ByteWriter(Pages.DATA_BYTES);
+      ByteWriter out = new ByteWriter(SlabPages.DATA_BYTES);
       out.writeCount(all.ordinals()[from]);
       out.writeVarints(Arrays.copyOfRange(all.lengths(), from, to));
       out.writeBytes(packed, 0, packed.length);

@@ -6,8 +6,8 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Outline.Cell;
-import dev.permacode.storage.index.Run;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,13 +67,13 @@ final class SecondSearch {
     }
   }
 
-  private List<Lookup.Probe> probesOf(List<Run> runs, long covered, int keys) {
+  private List<Lookup.Probe> probesOf(List<IndexRun> runs, long covered, int keys) {
     List<Lookup.Probe> probes = new ArrayList<>();
     for (long reached = 0; reached < covered; ) {
       if (probes.size() == runs.size() || runs.get(probes.size()).firstRank() != reached) {
         throw mismatch("The index of shard %d of '%s' has a gap.");
       }
-      Run run = runs.get(probes.size());
+      IndexRun run = runs.get(probes.size());
       run.requireIntact();
       run.requireChecked();
       probes.add(new Lookup.Probe(ranks, run, 0, keys));

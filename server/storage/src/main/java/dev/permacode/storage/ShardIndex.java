@@ -4,9 +4,9 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.MergeRule;
 import dev.permacode.storage.index.Outline.Boundary;
-import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunBuilder;
 import dev.permacode.storage.index.RunOutput;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardIndex {
 
   /** Runs that are known to have an entry for each of a chain's first {@code covered} strings. */
-  record View(Ranks ranks, List<Run> runs, long covered) {
+  record View(Ranks ranks, List<IndexRun> runs, long covered) {
     Boundary end() {
       return endOf(runs);
     }
@@ -40,7 +40,7 @@ final class ShardIndex {
   /** How many keys it has been searched for since its runs were last merged. */
   final AtomicLong searchedKeys = new AtomicLong();
 
-  private volatile List<Run> runs = List.of();
+  private volatile List<IndexRun> runs = List.of();
   private volatile @Nullable View lastView;
   private volatile Head indexedThrough;
   private @Nullable Permits building;
@@ -57,7 +57,7 @@ final class ShardIndex {
     this.indexedThrough = empty;
   }
 
-  List<Run> runs() {
+  List<IndexRun> runs() {
     return runs;
   }
 
@@ -78,7 +78,7 @@ final class ShardIndex {
     return endOf(runs).digest() == chain.digest();
   }
 
-  private static Boundary endOf(List<Run> runs) {
+  private static Boundary endOf(List<IndexRun> runs) {
     return runs.isEmpty()
         ? Boundary.START
         : new Boundary(runs.getLast().endRank(), runs.getLast().digest());
@@ -101,7 +101,7 @@ final class ShardIndex {
     }
     Ranks ranks = known != null && sameChain ? known.ranks : new Ranks(chain);
     while (true) {
-      List<Run> current = runs;
+      List<IndexRun> current = runs;
       Boundary shared = lastBoundary(current, ranks.count());
       if (SlabCheck.passesThrough(spec, ranks, shared)) {
         if (endOf(current).rank() >= ranks.count()) {
@@ -115,10 +115,10 @@ final class ShardIndex {
     }
   }
 
-  private static Boundary lastBoundary(List<Run> runs, long upTo) {
-    for (Run run : runs) {
+  private static Boundary lastBoundary(List<IndexRun> runs, long upTo) {
+    for (IndexRun run : runs) {
       if (run.endRank() > upTo) {
-        return run.outline(Run.Copy.FIRST).boundaryUpTo(run, upTo);
+        return run.outline(IndexRun.Copy.FIRST).boundaryUpTo(run, upTo);
       }
     }
     return endOf(runs);
@@ -128,7 +128,7 @@ final class ShardIndex {
    * Writes the runs that a view lacks for codes up to {@code size}, from strings that pass their
    * check on the way. The output has yet to finish them.
    */
-  static List<Run> build(DictionarySpec spec, View view, long size, RunOutput output) {
+  static List<IndexRun> build(DictionarySpec spec, View view, long size, RunOutput output) {
     Boundary start = view.end();
     int shard = view.ranks.placeOf(start.rank()).slab().header().shard();
     RunBuilder builder = new RunBuilder(output, shard, start);
@@ -141,10 +141,10 @@ final class ShardIndex {
   }
 
   /** Takes a run in place of those that it merges, or else at the end, if it fits either way. */
-  synchronized void add(Run run) {
-    List<Run> changed = new ArrayList<>(runs);
-    int from = runs.stream().map(Run::parentDigest).toList().indexOf(run.parentDigest());
-    int to = runs.stream().map(Run::digest).toList().indexOf(run.digest());
+  synchronized void add(IndexRun run) {
+    List<IndexRun> changed = new ArrayList<>(runs);
+    int from = runs.stream().map(IndexRun::parentDigest).toList().indexOf(run.parentDigest());
+    int to = runs.stream().map(IndexRun::digest).toList().indexOf(run.digest());
     if (from >= 0 && to >= from) {
       changed.subList(from, to + 1).clear();
       changed.add(from, run);
@@ -167,20 +167,20 @@ final class ShardIndex {
     dropFrom(run -> run.endRank() > rank);
   }
 
-  synchronized void dropFrom(Predicate<Run> first) {
+  synchronized void dropFrom(Predicate<IndexRun> first) {
     runs = runs.stream().takeWhile(first.negate()).toList();
     claimed = Math.min(claimed, endOf(runs).rank());
     lastView = null;
   }
 
   /** The runs, which no search will now merge. */
-  synchronized List<Run> claim() {
+  synchronized List<IndexRun> claim() {
     claimed = endOf(runs).rank();
     return runs;
   }
 
   /** The runs on the heap that a search should merge. */
-  synchronized List<Run> dueOnHeap() {
+  synchronized List<IndexRun> dueOnHeap() {
     return MergeRule.choose(
         runs.reversed().stream()
             .takeWhile(run -> run.firstRank() >= claimed && run.file().isEmpty())

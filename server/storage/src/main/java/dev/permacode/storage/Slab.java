@@ -6,7 +6,7 @@ import dev.permacode.core.strings.BlockReader;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
-import dev.permacode.storage.index.Draft;
+import dev.permacode.storage.index.DraftRun;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Objects;
@@ -25,7 +25,7 @@ final class Slab {
   private static final SoftReference<byte[]> NO_DRAFT = new SoftReference<>(null);
 
   /** Divides an extent, and stays in the processor's cache while it is checked. */
-  private static final int PAGES_PER_SCAN = Pages.PER_EXTENT / 2;
+  private static final int PAGES_PER_SCAN = SlabPages.PER_EXTENT / 2;
 
   /** Held through its first {@link SlabCheck}. */
   final Permits checking;
@@ -112,7 +112,7 @@ final class Slab {
     checked = true;
   }
 
-  /** A newly staged slab's {@link Draft}, until it is indexed. */
+  /** A newly staged slab's {@link DraftRun}, until it is indexed. */
   Optional<byte[]> draft() {
     return Optional.ofNullable(draft.get());
   }
@@ -187,7 +187,7 @@ final class Slab {
   /** Reads a page and its checksum, and checks it. Only the disk's copy counts as damage. */
   void readPage(long page, byte[] into, int start) {
     if (!readsSoundly(page, into, start)) {
-      file.bytes().forget(positionOf(page), Pages.STORED_BYTES);
+      file.bytes().forget(positionOf(page), SlabPages.STORED_BYTES);
       if (!readsSoundly(page, into, start)) {
         throw markDamaged("has a bad page");
       }
@@ -199,49 +199,51 @@ final class Slab {
     for (int done = 0, step; done < count; done += step) {
       step =
           (int)
-              Math.min(count - done, Pages.PER_EXTENT - ((first + done) & (Pages.PER_EXTENT - 1)));
+              Math.min(
+                  count - done,
+                  SlabPages.PER_EXTENT - ((first + done) & (SlabPages.PER_EXTENT - 1)));
       read(
           positionOf(first + done),
           into,
-          start + done * Pages.STORED_BYTES,
-          step * Pages.STORED_BYTES);
+          start + done * SlabPages.STORED_BYTES,
+          step * SlabPages.STORED_BYTES);
     }
     for (int i = 0; i < count; i++) {
-      checkPage(first + i, into, start + i * Pages.STORED_BYTES);
+      checkPage(first + i, into, start + i * SlabPages.STORED_BYTES);
     }
     for (int i = 1; i < count; i++) {
       System.arraycopy(
           into,
-          start + i * Pages.STORED_BYTES,
+          start + i * SlabPages.STORED_BYTES,
           into,
-          start + i * Pages.DATA_BYTES,
-          Pages.DATA_BYTES);
+          start + i * SlabPages.DATA_BYTES,
+          SlabPages.DATA_BYTES);
     }
   }
 
   /** A page that is not sound is read again. */
   private void checkPage(long page, byte[] bytes, int start) {
-    if (!Pages.isSound(bytes, start, header.salt(), page)) {
+    if (!SlabPages.isSound(bytes, start, header.salt(), page)) {
       readPage(page, bytes, start);
     }
   }
 
   private boolean readsSoundly(long page, byte[] into, int start) {
-    read(positionOf(page), into, start, Pages.STORED_BYTES);
-    return Pages.isSound(into, start, header.salt(), page);
+    read(positionOf(page), into, start, SlabPages.STORED_BYTES);
+    return SlabPages.isSound(into, start, header.salt(), page);
   }
 
   long positionOf(long page) {
-    return extents[(int) (page >>> Pages.EXTENT_SHIFT)]
-        + (page & (Pages.PER_EXTENT - 1)) * Pages.STORED_BYTES;
+    return extents[(int) (page >>> SlabPages.EXTENT_SHIFT)]
+        + (page & (SlabPages.PER_EXTENT - 1)) * SlabPages.STORED_BYTES;
   }
 
   /** Adds the pages that hold a range of the slab's bytes, with their checksums. */
   void want(Ranges ranges, long offset, long length) {
-    long end = Math.min(header.pages(), Math.ceilDiv(offset + length, Pages.DATA_BYTES));
-    for (long page = offset >>> Pages.SHIFT, pages; page < end; page += pages) {
-      pages = Math.min(end - page, Pages.PER_EXTENT - (page & (Pages.PER_EXTENT - 1)));
-      ranges.add(file.bytes(), positionOf(page), (int) pages * Pages.STORED_BYTES);
+    long end = Math.min(header.pages(), Math.ceilDiv(offset + length, SlabPages.DATA_BYTES));
+    for (long page = offset >>> SlabPages.SHIFT, pages; page < end; page += pages) {
+      pages = Math.min(end - page, SlabPages.PER_EXTENT - (page & (SlabPages.PER_EXTENT - 1)));
+      ranges.add(file.bytes(), positionOf(page), (int) pages * SlabPages.STORED_BYTES);
     }
   }
 
@@ -266,9 +268,9 @@ final class Slab {
   byte[] readExtent(int extent) {
     byte[] pages = new byte[header.extentBytes(extent)];
     scanPages(
-        (long) extent << Pages.EXTENT_SHIFT,
+        (long) extent << SlabPages.EXTENT_SHIFT,
         pages,
-        pages.length / Pages.STORED_BYTES,
+        pages.length / SlabPages.STORED_BYTES,
         Priority.LOAD);
     return pages;
   }
@@ -277,16 +279,17 @@ final class Slab {
   byte[] scan(long offset, int length, Priority priority, IntFunction<byte[]> scratch) {
     Objects.checkFromIndexSize(offset, length, header.length());
     byte[] bytes = new byte[length];
-    long end = Math.ceilDiv(offset + length, Pages.DATA_BYTES);
-    long page = offset >>> Pages.SHIFT;
-    byte[] stored = scratch.apply((int) Math.min(end - page, PAGES_PER_SCAN) * Pages.STORED_BYTES);
+    long end = Math.ceilDiv(offset + length, SlabPages.DATA_BYTES);
+    long page = offset >>> SlabPages.SHIFT;
+    byte[] stored =
+        scratch.apply((int) Math.min(end - page, PAGES_PER_SCAN) * SlabPages.STORED_BYTES);
     for (int done = 0, pages; page < end; page += pages) {
       pages = (int) Math.min(end - page, PAGES_PER_SCAN - page % PAGES_PER_SCAN);
       scanPages(page, stored, pages, priority);
       for (int i = 0, step; i < pages; i++, done += step) {
-        int inPage = (int) (offset + done) & (Pages.DATA_BYTES - 1);
-        step = Math.min(length - done, Pages.DATA_BYTES - inPage);
-        System.arraycopy(stored, i * Pages.STORED_BYTES + inPage, bytes, done, step);
+        int inPage = (int) (offset + done) & (SlabPages.DATA_BYTES - 1);
+        step = Math.min(length - done, SlabPages.DATA_BYTES - inPage);
+        System.arraycopy(stored, i * SlabPages.STORED_BYTES + inPage, bytes, done, step);
       }
     }
     return bytes;
@@ -295,12 +298,12 @@ final class Slab {
   /** Reads and checks pages of one extent. */
   private void scanPages(long first, byte[] into, int pages, Priority priority) {
     try {
-      file.bytes().scan(positionOf(first), into, 0, pages * Pages.STORED_BYTES, priority);
+      file.bytes().scan(positionOf(first), into, 0, pages * SlabPages.STORED_BYTES, priority);
     } catch (PermacodeException e) {
       throw blame(e);
     }
     for (int i = 0; i < pages; i++) {
-      checkPage(first + i, into, i * Pages.STORED_BYTES);
+      checkPage(first + i, into, i * SlabPages.STORED_BYTES);
     }
   }
 

@@ -7,9 +7,9 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
-import dev.permacode.storage.index.Draft;
+import dev.permacode.storage.index.DraftRun;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Outline.Boundary;
-import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunBuilder;
 import dev.permacode.storage.index.RunOutput;
 import java.util.Optional;
@@ -94,7 +94,7 @@ final class SlabCheck {
   /**
    * Only if it is of just the strings that were committed, and only once, since it may be damaged.
    */
-  private static Optional<Run> takeDraft(Link link) {
+  private static Optional<IndexRun> takeDraft(Link link) {
     Slab slab = link.slab();
     Optional<byte[]> draft = slab.draft();
     slab.forgetDraft();
@@ -107,17 +107,17 @@ final class SlabCheck {
                     link.parentDigest(), link.codeAt(0), slab.header().count(), staged.digest());
     return draft
         .filter(_ -> whole)
-        .flatMap(Draft::decode)
+        .flatMap(DraftRun::decode)
         .filter(run -> run.digest() == Link.numberedFromOne(slab).digest());
   }
 
-  /** Checks a slab that has just been staged, and gives it a {@link Draft} on the way. */
+  /** Checks a slab that has just been staged, and gives it a {@link DraftRun} on the way. */
   static void checkAndDraft(DictionarySpec spec, Slab staged) {
     RunBuilder builder =
         new RunBuilder(
             RunOutput.onHeap(staged.file().scheduler()), staged.header().shard(), Boundary.START);
     check(spec, Link.numberedFromOne(staged), builder);
-    staged.keepDraft(Draft.encode(builder.finish().getFirst()));
+    staged.keepDraft(DraftRun.encode(builder.finish().getFirst()));
   }
 
   /** Whether a chain's shard had this digest at this rank. Inside a slab, the rest of it tells. */

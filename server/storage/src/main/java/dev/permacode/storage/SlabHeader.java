@@ -119,15 +119,15 @@ record SlabHeader(
   }
 
   long pages() {
-    return Math.ceilDiv(length, Pages.DATA_BYTES);
+    return Math.ceilDiv(length, SlabPages.DATA_BYTES);
   }
 
   int extents() {
-    return (int) Math.ceilDiv(pages(), Pages.PER_EXTENT);
+    return (int) Math.ceilDiv(pages(), SlabPages.PER_EXTENT);
   }
 
   int extentBytes(int extent) {
-    long left = pages() - (long) extent * Pages.PER_EXTENT;
-    return (int) Math.min(left, Pages.PER_EXTENT) * Pages.STORED_BYTES;
+    long left = pages() - (long) extent * SlabPages.PER_EXTENT;
+    return (int) Math.min(left, SlabPages.PER_EXTENT) * SlabPages.STORED_BYTES;
   }
 }

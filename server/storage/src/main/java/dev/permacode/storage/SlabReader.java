@@ -21,7 +21,7 @@ final class SlabReader {
   private static final int HEADER_BYTES = 4 << 10;
 
   private static final int MOST_BYTES_TO_SKIP = 16 << 10;
-  private static final int CLOSE_BYTES = 2 * Pages.DATA_BYTES;
+  private static final int CLOSE_BYTES = 2 * SlabPages.DATA_BYTES;
   private static final int LEAST_COMPARED_TOGETHER = 8;
   private static final int[] NO_OFFSETS = {};
 

@@ -29,7 +29,7 @@ final class SlabWriter {
   private final BlockGuide.Builder guide = new BlockGuide.Builder();
   private final Strings unwritten = new Strings();
   private int written;
-  private byte[] extent = new byte[Pages.STORED_BYTES];
+  private byte[] extent = new byte[SlabPages.STORED_BYTES];
   private long length;
 
   SlabWriter(PackWriter pack, int shard) {
@@ -132,31 +132,34 @@ final class SlabWriter {
             .encode());
     SlabHeader header =
         SlabHeader.sealed(pack.spec(), shard, written, salt, length, contentsOffset, origin);
-    write(new byte[(int) (-length & (Pages.DATA_BYTES - 1))]);
-    int pagesLeft = (int) (header.pages() % Pages.PER_EXTENT);
+    write(new byte[(int) (-length & (SlabPages.DATA_BYTES - 1))]);
+    int pagesLeft = (int) (header.pages() % SlabPages.PER_EXTENT);
     if (pagesLeft > 0) {
-      extent = Arrays.copyOf(extent, pagesLeft * Pages.STORED_BYTES);
+      extent = Arrays.copyOf(extent, pagesLeft * SlabPages.STORED_BYTES);
       appendExtent();
     }
     return pack.add(header, extents.build().toArray(), check);
   }
 
   private void write(byte[] bytes) {
-    int wanted = (int) Math.min(Pages.PER_EXTENT, ((length + bytes.length) >>> Pages.SHIFT) + 1);
-    if (extent.length < wanted * Pages.STORED_BYTES) {
-      extent = Arrays.copyOf(extent, Math.min(Pages.PER_EXTENT, 2 * wanted) * Pages.STORED_BYTES);
+    int wanted =
+        (int) Math.min(SlabPages.PER_EXTENT, ((length + bytes.length) >>> SlabPages.SHIFT) + 1);
+    if (extent.length < wanted * SlabPages.STORED_BYTES) {
+      extent =
+          Arrays.copyOf(
+              extent, Math.min(SlabPages.PER_EXTENT, 2 * wanted) * SlabPages.STORED_BYTES);
     }
     for (int done = 0; done < bytes.length; ) {
-      long page = length >>> Pages.SHIFT;
-      int pageStart = (int) (page % Pages.PER_EXTENT) * Pages.STORED_BYTES;
-      int used = (int) length & (Pages.DATA_BYTES - 1);
-      int step = Math.min(bytes.length - done, Pages.DATA_BYTES - used);
+      long page = length >>> SlabPages.SHIFT;
+      int pageStart = (int) (page % SlabPages.PER_EXTENT) * SlabPages.STORED_BYTES;
+      int used = (int) length & (SlabPages.DATA_BYTES - 1);
+      int step = Math.min(bytes.length - done, SlabPages.DATA_BYTES - used);
       System.arraycopy(bytes, done, extent, pageStart + used, step);
       done += step;
       length += step;
-      if (used + step == Pages.DATA_BYTES) {
-        Pages.seal(extent, pageStart, salt, page);
-        if ((page + 1) % Pages.PER_EXTENT == 0) {
+      if (used + step == SlabPages.DATA_BYTES) {
+        SlabPages.seal(extent, pageStart, salt, page);
+        if ((page + 1) % SlabPages.PER_EXTENT == 0) {
           appendExtent();
         }
       }

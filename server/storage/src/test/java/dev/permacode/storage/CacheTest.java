@@ -57,7 +57,7 @@ class CacheTest {
   void manyThreadsGetTheRightBytesFromARealFileWhilePagesComeAndGo(@TempDir Path folder) {
     Scheduler threads = new SystemScheduler();
     Cache small = new Cache(threads, new DirectDisk(folder, 0), 32 * PAGE_BYTES);
-    int piece = 7 * Pages.STORED_BYTES;
+    int piece = 7 * SlabPages.STORED_BYTES;
     byte[] expected = noise(100 * piece);
     try (CachedFile file = small.createBulk("a", Priority.LOAD)) {
       threads.parallel(100, 8, i -> file.write((long) i * piece, expected, i * piece, piece));

@@ -144,13 +144,14 @@ class DamageTest {
     for (int seed = 0; seed < 400; seed++) {
       Random random = new Random(seed);
       byte[] bytes = sound.disk.bytesOf(file);
-      int page = random.nextInt(bytes.length / Pages.STORED_BYTES - 1) * Pages.STORED_BYTES;
+      int page = random.nextInt(bytes.length / SlabPages.STORED_BYTES - 1) * SlabPages.STORED_BYTES;
       switch (seed % 5) {
         case 0 -> bytes = Arrays.copyOf(bytes, random.nextInt(seed % 2 == 0 ? 20 : bytes.length));
         case 1 -> bytes = Arrays.copyOf(bytes, bytes.length + 1 + random.nextInt(100));
-        case 2 -> Arrays.fill(bytes, page, page + Pages.STORED_BYTES, (byte) 0);
+        case 2 -> Arrays.fill(bytes, page, page + SlabPages.STORED_BYTES, (byte) 0);
         case 3 ->
-            System.arraycopy(bytes, page + Pages.STORED_BYTES, bytes, page, Pages.STORED_BYTES);
+            System.arraycopy(
+                bytes, page + SlabPages.STORED_BYTES, bytes, page, SlabPages.STORED_BYTES);
         default -> random.nextBytes(bytes);
       }
       TestReplica replica = new TestReplica(reference, 2);
@@ -202,9 +203,9 @@ class DamageTest {
     byte[] bytes = replica.disk.bytesOf(file);
     Slab slab = replica.holdings.slabsInUse().getFirst();
     int at = 300;
-    int page = at / Pages.DATA_BYTES;
-    bytes[page * Pages.STORED_BYTES + at % Pages.DATA_BYTES] ^= 1;
-    Pages.seal(bytes, page * Pages.STORED_BYTES, slab.header().salt(), page);
+    int page = at / SlabPages.DATA_BYTES;
+    bytes[page * SlabPages.STORED_BYTES + at % SlabPages.DATA_BYTES] ^= 1;
+    SlabPages.seal(bytes, page * SlabPages.STORED_BYTES, slab.header().salt(), page);
     replica.disk.put(file, bytes);
     Chain chain = replica.holdings.shard(0).chain();
     assertThatThrownBy(() -> replica.holdings.checks().verify(chain, reference.head().size()))

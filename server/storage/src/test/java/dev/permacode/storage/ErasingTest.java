@@ -53,7 +53,7 @@ class ErasingTest {
     Reference reference = new Reference(1, 64, 1);
     TestReplica replica = new TestReplica(reference, 1);
     Reference.Load first = reference.begin(List.of("kept"));
-    byte[] page = Arrays.copyOf(SECRET.getBytes(ISO_8859_1), Pages.STORED_BYTES);
+    byte[] page = Arrays.copyOf(SECRET.getBytes(ISO_8859_1), SlabPages.STORED_BYTES);
     replica.stage(first, replica, pack -> pack.append(page, page.length));
     reference.commit(first);
     replica.follow();

@@ -46,9 +46,10 @@ class FlippedBitTest {
 
   /** As when a bit of a slab's first extent flips before its page gets a checksum. */
   private static void flip(byte[] extent, long salt, int bit) {
-    int page = bit / 8 / Pages.DATA_BYTES;
-    extent[page * Pages.STORED_BYTES + bit / 8 % Pages.DATA_BYTES] ^= (byte) (1 << (bit % 8));
-    Pages.seal(extent, page * Pages.STORED_BYTES, salt, page);
+    int page = bit / 8 / SlabPages.DATA_BYTES;
+    extent[page * SlabPages.STORED_BYTES + bit / 8 % SlabPages.DATA_BYTES] ^=
+        (byte) (1 << (bit % 8));
+    SlabPages.seal(extent, page * SlabPages.STORED_BYTES, salt, page);
   }
 
   private void assertNoneIsConfirmedNew(List<String> known) {
@@ -227,8 +228,8 @@ class FlippedBitTest {
     TestReplica.load(List.of("apple"), replica);
     TestReplica empty = new TestReplica(reference, 2);
     // A checksum is linear, so a bit can be flipped under it without knowing the salt.
-    byte[] zeros = new byte[Pages.STORED_BYTES];
-    Pages.seal(zeros, 0, 0, 0);
+    byte[] zeros = new byte[SlabPages.STORED_BYTES];
+    SlabPages.seal(zeros, 0, 0, 0);
     byte[] change = zeros.clone();
     flip(change, 0, 8 * 18);
     empty.disk.beforeWrite =

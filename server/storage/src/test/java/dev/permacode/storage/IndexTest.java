@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.Bytes;
 import dev.permacode.records.StoredRun;
 import dev.permacode.storage.index.IndexFile;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Outline;
-import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunBuilder;
 import dev.permacode.storage.index.RunOutput;
 import dev.permacode.testkit.InlineScheduler;
@@ -55,7 +55,7 @@ class IndexTest {
     replica.restart();
   }
 
-  private List<Run> runs() {
+  private List<IndexRun> runs() {
     return replica.holdings.shard(0).index.runs();
   }
 
@@ -113,7 +113,7 @@ class IndexTest {
     Chain earlier = replica.holdings.shard(0).chain();
     load(count, count);
     replica.index();
-    List<Run> whole = runs();
+    List<IndexRun> whole = runs();
     assertThat(replica.holdings.checks().verify(earlier, 2L * count)).isEqualTo(2L * count);
     assertThat(runs()).isEqualTo(whole);
   }
@@ -317,12 +317,12 @@ class IndexTest {
     }
 
     @Override
-    public Run endRun(StoredRun header) {
+    public IndexRun endRun(StoredRun header) {
       return heap.endRun(header);
     }
 
     @Override
-    public void finish(List<Run> kept) {
+    public void finish(List<IndexRun> kept) {
       heap.finish(kept);
     }
 
@@ -341,7 +341,7 @@ class IndexTest {
       builder.beginSegment(1);
       builder.add(new long[] {0x123456789ABCDEFL}, 0, 1, 1);
       builder.endSegment(7);
-      List<Run> built = builder.finish();
+      List<IndexRun> built = builder.finish();
       assertThatThrownBy(() -> output.finish(built), "bit %d", bit)
           .hasMessageContaining("does not match its strings");
     }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Pairs;
-import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunFilter;
 import java.lang.reflect.Field;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ class OutgrownCacheTest {
     plan.keep(replica.holdings.cache(), () -> true);
   }
 
-  private Run run() {
+  private IndexRun run() {
     return replica.holdings.shard(0).index.runs().getFirst();
   }
 

@@ -10,7 +10,7 @@ import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
-import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.IndexRun;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ final class ShardBenchmark {
         head.size(),
         shard.index.runs().size(),
         shard.chain().links().size(),
-        shard.index.runs().stream().mapToDouble(Run::bytes).sum() / (double) head.size(),
+        shard.index.runs().stream().mapToDouble(IndexRun::bytes).sum() / (double) head.size(),
         (double) holdings.bytes() / (double) head.size());
     System.out.printf(
         "Reads: %.3f a hit, %.3f a miss%n", reads(batchOf(5000, 0)), reads(batchOf(0, added)));

@@ -14,14 +14,14 @@ final class CachePlants {
               "test RottenStringTest itIsReadRightWhicheverCopyIsTheSoundOne",
               new Edit(
                   "storage.Slab",
-                  "return Pages.isSound(into, start, header.salt(), page);",
+                  "return SlabPages.isSound(into, start, header.salt(), page);",
                   "return true;")),
           new Plant(
               "a bit that flips in the cache is blamed on the disk",
               "test RottenStringTest aBitThatFlipsInEveryCacheIsNoDamage",
               new Edit(
                   "storage.Slab",
-                  "file.bytes().forget(positionOf(page), Pages.STORED_BYTES);",
+                  "file.bytes().forget(positionOf(page), SlabPages.STORED_BYTES);",
                   "")),
           new Plant(
               "R4 cached pairs are read unchecked",

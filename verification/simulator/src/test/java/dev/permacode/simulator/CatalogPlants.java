@@ -10,7 +10,8 @@ final class CatalogPlants {
       List.of(
           new Plant(
               "R1 a commit doesn't check the head",
-              new Edit("server.catalog.Commands", "!log.head().equals(commit.parent())", "false")),
+              new Edit(
+                  "server.catalog.CommandEffects", "!log.head().equals(commit.parent())", "false")),
           new Plant(
               "R9 a move doesn't wait for its copy",
               new Edit("server.leader.Mover", "!health.isBehind(dictionary, move.shard())", "true"),
@@ -35,15 +36,17 @@ final class CatalogPlants {
           new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",
-              new Edit("server.catalog.Commands", "state.closeAll(halt.reason());", "{}")),
+              new Edit("server.catalog.CommandEffects", "state.closeAll(halt.reason());", "{}")),
           new Plant(
               "a resume below a code that a node has seen is taken",
               new Edit("server.catalog.LostHistory", "after < highestSeen", "false"),
               new Edit(
-                  "server.catalog.Commands", "resume.after() < closure.highestCode()", "false")),
+                  "server.catalog.CommandEffects",
+                  "resume.after() < closure.highestCode()",
+                  "false")),
           new Plant(
               "a late alter undoes a later one",
-              new Edit("server.catalog.Commands", "old.revision() == set.revision()", "true"),
+              new Edit("server.catalog.CommandEffects", "old.revision() == set.revision()", "true"),
               new Edit("server.leader.Leader", ".revision() == request.revision()", " != null")),
           new Plant(
               "a rerun reads by today's rule",

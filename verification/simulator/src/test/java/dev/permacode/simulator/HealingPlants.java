@@ -116,7 +116,7 @@ final class HealingPlants {
           new Plant(
               "a window is sized as if each load touched every shard",
               "test RefillTest smallLoadsAreFetchedInOneRoundTripForEachShard",
-              new Edit("server.replica.History", "parent.version() < end &&", "false &&")),
+              new Edit("server.replica.ShardHistory", "parent.version() < end &&", "false &&")),
           new Plant(
               "a client takes only a higher revision",
               "test LastingClientTest itLoadsIntoARestoredClusterWhoseRevisionHasGoneBack",

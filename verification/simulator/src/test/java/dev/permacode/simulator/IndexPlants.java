@@ -29,7 +29,7 @@ final class IndexPlants {
               new Edit(
                   "storage.index.IndexFileWriter",
                   "kept.forEach(RunScan::check);",
-                  "kept.forEach(Run::markChecked);")),
+                  "kept.forEach(IndexRun::markChecked);")),
           new Plant(
               "R4 an index that was found on disk proves a miss unchecked",
               "test WrongIndexTest everyStoredCopyIsWrongUnderItsChecksum",

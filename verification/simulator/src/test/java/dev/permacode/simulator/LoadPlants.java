@@ -56,7 +56,7 @@ final class LoadPlants {
                   "held.total < 0")),
           new Plant(
               "R5 a run that lost doesn't look for its strings",
-              new Edit("client.load.Run", "!withMisses(pieces).isEmpty()", "false")),
+              new Edit("client.load.WriterRun", "!withMisses(pieces).isEmpty()", "false")),
           new Plant(
               "R6 the rebase starts from the highest base",
               // Few, since the second edit alone is caught too, but only after hundreds.

@@ -149,7 +149,7 @@ final class Cutter {
 
   private int[] pageOfNumbers(int page) {
     return numbers.updateAndGet(
-        page, known -> known != null ? known : Pages.INTS.take(geometry.pageLength()));
+        page, known -> known != null ? known : SpareArrays.INTS.take(geometry.pageLength()));
   }
 
   private synchronized Piece number(
@@ -192,7 +192,7 @@ final class Cutter {
   void giveBackAll() {
     lanes.forEach(Lane::giveBackKeys);
     lanes.forEach(lane -> lane.rows.giveBack());
-    Pages.INTS.giveBack(pagesOfNumbers());
+    SpareArrays.INTS.giveBack(pagesOfNumbers());
   }
 
   private List<int[]> pagesOfNumbers() {

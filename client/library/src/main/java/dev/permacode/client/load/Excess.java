@@ -20,7 +20,7 @@ public final class Excess {
   private final Router router;
   private final Participation participation;
   private final LoadOptions options;
-  private @Nullable Run run;
+  private @Nullable WriterRun run;
 
   public Excess(
       ShardMap shardMap, Router router, Participation participation, LoadOptions options) {
@@ -35,15 +35,17 @@ public final class Excess {
     if (run == null || !tells(run.id, rows, invalid)) {
       long random = shardMap.context.scheduler().randomLong();
       long id = (random & ~HASH_BITS) | hash(rows, invalid);
-      Run.Start start = new Run.Start(id, participation.base.head(), false, false);
-      run = new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
+      WriterRun.Start start = new WriterRun.Start(id, participation.base.head(), false, false);
+      run =
+          new WriterRun(
+              shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
       run.waves.seal();
       run.waves.sendLastWave(true);
     }
     return run.id;
   }
 
-  /** See {@link Run#resendAstray}. */
+  /** See {@link WriterRun#resendAstray}. */
   public boolean resendAstray(long attempt, Routing routing) {
     return run != null && run.resendAstray(attempt, routing);
   }

@@ -24,7 +24,7 @@ record Geometry(
     int wanted = (int) Math.max(1, Math.min(PARTITIONS_WANTED, waveBytes >> 18));
     int partitions = (wanted + shards - 1) / shards * shards;
     long slack = Math.max(1, Math.min(4 << 20, waveBytes / 16 / lanes));
-    int pageBits = log2(slack / 32, LEAST_PAGE_BITS, Pages.MOST_BITS);
+    int pageBits = log2(slack / 32, LEAST_PAGE_BITS, SpareArrays.MOST_BITS);
     long blockSlots = 2 * slack / partitions / (Slots.WORDS * Long.BYTES);
     int blockBits = log2(blockSlots, 0, Math.min(MOST_BLOCK_BITS, pageBits - 3));
     return new Geometry(hash, shards, partitions, blockBits, pageBits, (int) slack);

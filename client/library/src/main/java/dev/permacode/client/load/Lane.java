@@ -214,7 +214,7 @@ final class Lane {
   private long keepLong(int row) {
     int length = keys.length(row);
     if (length > longPage.length - longEnd) {
-      longPage = Pages.BYTES.take(Math.max(length, Long.BYTES * geometry.pageLength()));
+      longPage = SpareArrays.BYTES.take(Math.max(length, Long.BYTES * geometry.pageLength()));
       longKeys.add(longPage);
       longEnd = 0;
       bytes += longPage.length;
@@ -254,7 +254,7 @@ final class Lane {
     if (pageCount == pages.length) {
       pages = Arrays.copyOf(pages, 2 * pageCount);
     }
-    long[] page = Pages.LONGS.take(WORDS << slotBits);
+    long[] page = SpareArrays.LONGS.take(WORDS << slotBits);
 
     pages[pageCount++] = page;
     bytes += (long) Long.BYTES * (page.length + (3 << (slotBits - geometry.blockBits())));
@@ -289,7 +289,7 @@ final class Lane {
   }
 
   void giveBackKeys() {
-    Pages.LONGS.giveBack(Arrays.asList(pages).subList(0, pageCount));
-    Pages.BYTES.giveBack(longKeys);
+    SpareArrays.LONGS.giveBack(Arrays.asList(pages).subList(0, pageCount));
+    SpareArrays.BYTES.giveBack(longKeys);
   }
 }

@@ -42,7 +42,7 @@ final class LaneRows {
     for (int done = 0, step; done < rows; done += step, count += step) {
       int at = count & (geometry.pageLength() - 1);
       if (at == 0) {
-        filling.add(Pages.INTS.take(geometry.pageLength()));
+        filling.add(SpareArrays.INTS.take(geometry.pageLength()));
       }
       step = Math.min(rows - done, geometry.pageLength() - at);
       System.arraycopy(slotOfRow, done, filling.get(filling.size() - 1), at, step);
@@ -65,7 +65,7 @@ final class LaneRows {
   }
 
   void giveBack() {
-    Pages.INTS.giveBack(filling);
+    SpareArrays.INTS.giveBack(filling);
     filling.clear();
   }
 
@@ -78,7 +78,7 @@ final class LaneRows {
   /** Pages for a code for each slot. */
   long[][] makeRoomForCodes() {
     long[][] codes = new long[geometry.pagesFor(slotLimit)][];
-    Arrays.setAll(codes, page -> Pages.LONGS.take(geometry.pageLength()));
+    Arrays.setAll(codes, page -> SpareArrays.LONGS.take(geometry.pageLength()));
     codes[0][Lane.NO_SLOT] = Codes.NONE;
     return codes;
   }
@@ -184,9 +184,9 @@ final class LaneRows {
   }
 
   private void endPage(int[] slotOfRow) {
-    Pages.INTS.giveBack(List.of(slotOfRow));
+    SpareArrays.INTS.giveBack(List.of(slotOfRow));
     if (unreadPages.decrementAndGet() == 0) {
-      Pages.LONGS.giveBack(Arrays.asList(codesOfSlots));
+      SpareArrays.LONGS.giveBack(Arrays.asList(codesOfSlots));
       codesOfSlots = NO_CODES;
       slots = List.of();
     }

@@ -102,7 +102,7 @@ final class WayBack {
       copyToLanes(codes, blocks, from, to, ofSlots);
       at += count;
     }
-    Pages.INTS.giveBack(List.of(strings));
+    SpareArrays.INTS.giveBack(List.of(strings));
   }
 
   private static void gather(long[] ring, int[] strings, int first, int count, long[] into) {

@@ -28,7 +28,7 @@ import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
 import dev.permacode.gateway.service.Turns;
-import dev.permacode.web.Gate;
+import dev.permacode.web.RequestGate;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -125,7 +125,7 @@ public final class BulkCalls {
   }
 
   private void getOrAssign(
-      Request.Assign request, Streams streams, Optional<Identity> caller, Gate.Pass turn) {
+      Request.Assign request, Streams streams, Optional<Identity> caller, RequestGate.Pass turn) {
     Strings values = readFew(column(streams, BulkCalls::refuseCodes));
     streams.checkCommitAsked();
     Assigned assigned = assigners.getOrAssign(caller, request, values, turn);

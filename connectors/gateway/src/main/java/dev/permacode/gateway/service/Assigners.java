@@ -4,7 +4,7 @@ import dev.permacode.client.Assigned;
 import dev.permacode.client.Assigner;
 import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.web.Gate;
+import dev.permacode.web.RequestGate;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,7 +33,7 @@ public final class Assigners {
 
   /** Gives the call's turn up if there is room for its rows, or few calls could wait together. */
   public Assigned getOrAssign(
-      Optional<Identity> caller, Request.Assign request, Strings values, Gate.Pass turn) {
+      Optional<Identity> caller, Request.Assign request, Strings values, RequestGate.Pass turn) {
     Assigner fresh =
         dictionaries.named(request.dictionary()).onBehalfOf(caller).newAssigner(request.reading());
     turn.tradeForRoom(4 * values.totalBytes() + BYTES_PER_ROW * values.count());

@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.web.Gate;
+import dev.permacode.web.RequestGate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The parts of a load wait for each other in their turns. So its first part gets none while
  * loads that are still gathering theirs would leave too few for the rest.
  */
-public final class Turns implements Gate {
+public final class Turns implements RequestGate {
   /** What an unread answer holds beside its bytes, such as a thread. */
   private static final int BYTES_PER_ANSWER = 64 << 10;
 

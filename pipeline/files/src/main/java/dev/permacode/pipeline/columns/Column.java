@@ -10,7 +10,7 @@ import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Listed;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -132,12 +132,12 @@ public record Column(InputFile file, Input input) {
   }
 
   /** The file as it is, with this column's codes called the job's. */
-  public Plan.File markedCopy() {
+  public OutputPlan.File markedCopy() {
     List<String> codes = Optional.ofNullable(input.columnName()).stream().toList();
-    return new Plan.File(
+    return new OutputPlan.File(
         file.name(),
         List.of(file),
-        new Plan.NewColumns(List.of(), codes),
+        new OutputPlan.NewColumns(List.of(), codes),
         Provenance.codeColumnsOf(this),
         null);
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Encoding {
   private final List<Column> columns;
 
-  private final List<List<Section>> sectionsByFile = new ArrayList<>();
+  private final List<List<ColumnSection>> sectionsByFile = new ArrayList<>();
   private final LongAdder rowsWritten = new LongAdder();
   private final LongAdder rowsWithoutCode = new LongAdder();
 
@@ -33,9 +33,9 @@ public final class Encoding {
       List<Column> columns, Function<Origin, RowStream> streams, @Nullable Spool spool) {
     this.columns = columns;
     for (Column column : columns) {
-      List<Section> sections = new ArrayList<>();
+      List<ColumnSection> sections = new ArrayList<>();
       while (sections.size() < column.input().sections()) {
-        sections.add(new Section(column, sections, streams, spool));
+        sections.add(new ColumnSection(column, sections, streams, spool));
       }
       sectionsByFile.add(sections);
     }
@@ -49,18 +49,18 @@ public final class Encoding {
     return rowsWritten.sum();
   }
 
-  List<Section> sectionsOf(int file) {
+  List<ColumnSection> sectionsOf(int file) {
     return sectionsByFile.get(file);
   }
 
-  List<Section> sections() {
+  List<ColumnSection> sections() {
     return sectionsByFile.stream().flatMap(List::stream).toList();
   }
 
   /** Once an encoder has finished: refuses a value that is invalid or has no code. */
   public void requireCodes(Snapshot snapshot) {
-    for (Section section : sections()) {
-      Section.Cell invalid = section.firstInvalid();
+    for (ColumnSection section : sections()) {
+      ColumnSection.Cell invalid = section.firstInvalid();
       if (invalid != null) {
         throw snapshot.invalid(
             invalid.bytes(), section.place(invalid.row()), "Correct it, or use --missing null.");
@@ -84,7 +84,7 @@ public final class Encoding {
         file -> {
           long row = 0;
           Column written = codes.get(file);
-          for (Section section : sectionsByFile.get(file)) {
+          for (ColumnSection section : sectionsByFile.get(file)) {
             try (Cursor<Codes> right = Cursor.overCodes(codesOf(section.stream));
                 Cursor<Codes> found = Cursor.overCodes(written.input().readCodes(section.index))) {
               for (; right.advance(); row++) {
@@ -108,7 +108,7 @@ public final class Encoding {
 
   /** In place of writing: hands over every row's code, a batch at a time. */
   public void forEachCodes(Consumer<Codes> taker) {
-    for (Section section : sections()) {
+    for (ColumnSection section : sections()) {
       try (Batches<Codes> batches = codesOf(section.stream)) {
         for (Codes codes; (codes = batches.next()) != null; ) {
           taker.accept(codes);

@@ -3,7 +3,7 @@ package dev.permacode.pipeline.columns;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class Origins {
   }
 
   /** The holder has codes of this origin, or of one that nothing tells. */
-  public void add(@Nullable Origin origin, String holder) {
+  public void add(@Nullable NamedMark origin, String holder) {
     if (origin != null) {
       holders.computeIfAbsent(origin.mark(), _ -> origin.describe(holder));
       names.merge(origin.mark().dictionary(), origin.dictionary(), (a, b) -> a.isEmpty() ? b : a);
@@ -43,7 +43,7 @@ public final class Origins {
   }
 
   /** The origin of them all together, or null if nothing is known of any. */
-  public @Nullable Origin merge(boolean assumeSame) {
+  public @Nullable NamedMark merge(boolean assumeSame) {
     if (holders.isEmpty()) {
       return null;
     }
@@ -54,7 +54,7 @@ public final class Origins {
           "The %s of %s have no mark, unlike those of %s, so they may be from another dictionary or history."
               .formatted(what, unknown, holders.values().iterator().next()));
     }
-    return new Origin(names.getOrDefault(all.dictionary(), ""), all);
+    return new NamedMark(names.getOrDefault(all.dictionary(), ""), all);
   }
 
   public static void needWord(boolean assumeSame, String whyUnverified) {

@@ -4,10 +4,10 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.Rewrite;
 import dev.permacode.formats.text.SharedRead;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One pass over some files: it reads their chosen columns, and later writes each file once, with
  * all of their codes.
  */
-public record Pass(List<Encoding> columns, Progress progress) {
+public record Pass(List<Encoding> columns, StepListener progress) {
   /** Returns how many rows there are. */
   public long read() throws IOException, InterruptedException {
     List<Column> all = columns.stream().flatMap(column -> column.files().stream()).toList();
@@ -37,12 +37,12 @@ public record Pass(List<Encoding> columns, Progress progress) {
   }
 
   /** One thread's work: a section of one column, or of all that share the read. */
-  private record Read(List<Section> sections, @Nullable SharedRead shared, long bytes) {
+  private record Read(List<ColumnSection> sections, @Nullable SharedRead shared, long bytes) {
     void run() throws InterruptedException {
       if (shared == null) {
         sections.getFirst().read();
       } else {
-        Section.readTogether(sections, shared);
+        ColumnSection.readTogether(sections, shared);
       }
     }
   }
@@ -57,9 +57,10 @@ public record Pass(List<Encoding> columns, Progress progress) {
       }
       return;
     }
-    for (Section first : columns.getFirst().sectionsOf(file)) {
-      List<Section> all = columns.stream().map(it -> it.sectionsOf(file).get(first.index)).toList();
-      reads.add(new Read(all, shared, all.stream().mapToLong(Section::bytes).sum()));
+    for (ColumnSection first : columns.getFirst().sectionsOf(file)) {
+      List<ColumnSection> all =
+          columns.stream().map(it -> it.sectionsOf(file).get(first.index)).toList();
+      reads.add(new Read(all, shared, all.stream().mapToLong(ColumnSection::bytes).sum()));
     }
   }
 
@@ -69,7 +70,7 @@ public record Pass(List<Encoding> columns, Progress progress) {
    *
    * @param origins of each column's codes
    */
-  public @Nullable String write(Output output, List<Table> tables, List<Origin> origins)
+  public @Nullable String write(Output output, List<Table> tables, List<NamedMark> origins)
       throws IOException, InterruptedException {
     Encoding first = columns.getFirst();
     progress.show("Writing", first::rowsWritten, first.rows());
@@ -104,7 +105,7 @@ public record Pass(List<Encoding> columns, Progress progress) {
 
   public void listInvalid(Layout layout, OutputStream out) throws IOException {
     for (Encoding column : columns) {
-      for (Section section : column.sections()) {
+      for (ColumnSection section : column.sections()) {
         section.listInvalid(layout, columns.size() > 1, out);
       }
     }

@@ -11,7 +11,7 @@ import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.manifest.Manifest;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -45,7 +45,7 @@ public final class Provenance {
       if (isEmptyBucket(column)) {
         continue;
       }
-      Origin origin = originOf(column);
+      NamedMark origin = originOf(column);
       if (origin == null) {
         unmarked.accept(column);
       }
@@ -54,7 +54,7 @@ public final class Provenance {
       }
       for (Mark mark : marksInside(column, column.input().columnName())) {
         if (origin != null && !mark.abridged().equals(origin.mark().abridged())) {
-          origins.add(new Origin("", mark), "another mark in " + column.source().name());
+          origins.add(new NamedMark("", mark), "another mark in " + column.source().name());
         }
       }
     }
@@ -77,7 +77,7 @@ public final class Provenance {
     Set<Manifest> told = Collections.newSetFromMap(new IdentityHashMap<>());
     for (InputFile file : files) {
       Manifest manifest = file.listed() == null ? null : file.listed().manifest();
-      Origin origin = manifest == null ? null : manifest.origin();
+      NamedMark origin = manifest == null ? null : manifest.origin();
       if (origin != null
           ? told.add(manifest)
           : !origins.hasUnknown() && BitmapFormat.count(file.source()) > 0) {
@@ -97,10 +97,10 @@ public final class Provenance {
   }
 
   /** Every column of the table that is known to hold codes, with the latest of its marks. */
-  static Map<String, Origin> codeColumnsOf(Column column) {
-    Map<String, Origin> columns = new TreeMap<>();
+  static Map<String, NamedMark> codeColumnsOf(Column column) {
+    Map<String, NamedMark> columns = new TreeMap<>();
     for (String name : column.input().marks().keySet()) {
-      columns.put(name, new Origin("", Mark.latest(marksInside(column, name)).orElseThrow()));
+      columns.put(name, new NamedMark("", Mark.latest(marksInside(column, name)).orElseThrow()));
     }
     Listed listed = column.file().listed();
     if (listed != null) {
@@ -121,8 +121,8 @@ public final class Provenance {
     return columns;
   }
 
-  static @Nullable Origin originOf(Column column) {
-    Map<String, Origin> columns = codeColumnsOf(column);
+  static @Nullable NamedMark originOf(Column column) {
+    Map<String, NamedMark> columns = codeColumnsOf(column);
     String name = column.input().columnName();
     Listed listed = column.file().listed();
     if (listed != null && columns.isEmpty() && !Formats.hasColumns(column.fileName())) {
@@ -161,7 +161,7 @@ public final class Provenance {
 
   /** Refuses a column of codes, whose digits would get codes of their own for ever. */
   public static void checkHoldsValues(Column column) {
-    Origin origin = isEmptyBucket(column) ? null : originOf(column);
+    NamedMark origin = isEmptyBucket(column) ? null : originOf(column);
     if (origin != null) {
       String name = column.input().columnName();
       throw column

@@ -6,8 +6,8 @@ import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.Rewrite;
-import dev.permacode.pipeline.manifest.Origin;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.manifest.NamedMark;
+import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,24 +45,24 @@ public record Table(List<Column> columns, NewColumn kind, Layout layout, Rewrite
     }
   }
 
-  public Plan.File plan(Plan.@Nullable Fingerprint fingerprint) {
+  public OutputPlan.File plan(OutputPlan.@Nullable Fingerprint fingerprint) {
     Column first = columns.getFirst();
     List<String> added = rewrite.newNames();
-    Map<String, Origin> kept = new TreeMap<>();
+    Map<String, NamedMark> kept = new TreeMap<>();
     if (layout != Layout.NEW_COLUMN_ONLY) {
       Provenance.codeColumnsOf(first)
           .forEach((name, origin) -> kept.put(rewrite.keptName(name), origin));
     }
-    return new Plan.File(
+    return new OutputPlan.File(
         first.fileName(),
         List.of(first.file()),
-        new Plan.NewColumns(added, kind == NewColumn.CODE ? added : List.of()),
+        new OutputPlan.NewColumns(added, kind == NewColumn.CODE ? added : List.of()),
         kept,
         fingerprint);
   }
 
   /** The request is what else the codes depend on. The job's options cover further dictionaries. */
-  public Plan.Fingerprint fingerprint(String dictionaryIdentity, String request) {
+  public OutputPlan.Fingerprint fingerprint(String dictionaryIdentity, String request) {
     Column first = columns.getFirst();
     List<String> words =
         new ArrayList<>(
@@ -72,7 +72,7 @@ public record Table(List<Column> columns, NewColumn kind, Layout layout, Rewrite
         words.add(partition.folder());
       }
     }
-    return new Plan.Fingerprint(
+    return new OutputPlan.Fingerprint(
         first.file(), columns.size() == 1 ? first.input() : null, layout, words);
   }
 }

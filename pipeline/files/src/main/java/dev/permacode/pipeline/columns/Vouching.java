@@ -1,9 +1,9 @@
 package dev.permacode.pipeline.columns;
 
 import dev.permacode.core.strings.Codes;
-import dev.permacode.formats.Numbering;
+import dev.permacode.formats.ValueNumbering;
 import dev.permacode.formats.bitmap.Bitmap;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import java.util.BitSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ public final class Vouching {
       "If their values are beside them, `permacode mark` checks them and marks a copy. If you know"
           + " that they are the same, use --assume-same.";
 
-  private final @Nullable Origin origin;
+  private final @Nullable NamedMark origin;
   private final String holder;
 
   public Vouching(Column column, boolean assumeSame) {
@@ -36,7 +36,7 @@ public final class Vouching {
   }
 
   /** For a column of codes that names groups. The result is for one thread. */
-  public Numbering checking(Numbering groups) {
+  public ValueNumbering checking(ValueNumbering groups) {
     if (origin == null) {
       return groups;
     }

@@ -23,7 +23,7 @@ final class CellPartition {
   /** What a cell takes in memory once it is read, however small it is. */
   static final int LEAST_BYTES = 160;
 
-  private static final int MOST_GROUPS = Math.ceilDiv(Pairs.MOST, Dealer.PARTITIONS);
+  private static final int MOST_GROUPS = Math.ceilDiv(PairNumbers.MOST, Dealer.PARTITIONS);
 
   /** {@code reader} reads and checks its cells, which are all from one file. */
   record Piece(Supplier<byte[]> bytes, long weight, Function<ByteBuffer, Bitmap> reader) {}

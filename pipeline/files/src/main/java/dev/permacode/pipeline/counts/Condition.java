@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
-import dev.permacode.formats.Numbering;
+import dev.permacode.formats.ValueNumbering;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +57,7 @@ public record Condition(String column, String operator, String value) {
   }
 
   /** Gives {@link #MET} for the cells that meet it. Any number of threads may use it. */
-  Numbering judge(Merging merging) {
+  ValueNumbering judge(Merging merging) {
     Synonyms synonyms = merging.synonymsOf(column);
     String option = merging.optionFor(column);
     Map<String, Integer> verdicts = new ConcurrentHashMap<>();

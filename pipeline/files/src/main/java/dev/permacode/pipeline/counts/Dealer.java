@@ -13,7 +13,7 @@ final class Dealer {
 
   private static final int ROWS = 1 << 18;
 
-  private final List<Partition> partitions;
+  private final List<GroupPartition> partitions;
   private final Spool spool;
   private final int[] groups = new int[ROWS];
   private final long[] codes = new long[ROWS];
@@ -22,7 +22,7 @@ final class Dealer {
   /** For each group: how many rows it has here or, while dealing, where its next code goes. */
   private int[] places = new int[PARTITIONS];
 
-  Dealer(List<Partition> partitions, Spool spool) {
+  Dealer(List<GroupPartition> partitions, Spool spool) {
     this.partitions = partitions;
     this.spool = spool;
   }
@@ -76,7 +76,7 @@ final class Dealer {
       int count = places[group];
       if (count > 0) {
         int at = ends[partitionOf(group)];
-        pieces[partitionOf(group)][at] = Partition.header(group, count);
+        pieces[partitionOf(group)][at] = GroupPartition.header(group, count);
         places[group] = at + 1;
         ends[partitionOf(group)] += 1 + count;
       }

@@ -6,7 +6,7 @@ import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.manifest.GroupColumn;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -34,7 +34,7 @@ final class GroupColumns {
               : ValueKind.INTEGER;
       var forGroups = new ReadOptions(options.framing(), () -> kind, options.exact(), false);
       List<Column> columns = Column.openAnother(files, name, option, forGroups);
-      Origin origin = Provenance.ofGroups(columns).merge(merging.assumeSame());
+      NamedMark origin = Provenance.ofGroups(columns).merge(merging.assumeSame());
       described.add(
           new GroupColumn(name, Optional.ofNullable(origin).map(it -> it.mark().toString())));
       columns.forEach(it -> byFile.computeIfAbsent(it.file(), _ -> new ArrayList<>()).add(it));

@@ -1,8 +1,8 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.strings.Strings;
-import dev.permacode.formats.Numbering;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.ValueNumbering;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Vouching;
 import dev.permacode.pipeline.input.InputFile;
@@ -19,7 +19,7 @@ public final class GroupKeys {
   private final Groups[] columns;
 
   /** Each joins one more column to those before it. */
-  private final Pairs[] joins;
+  private final PairNumbers[] joins;
 
   public GroupKeys(List<InputFile> files, List<String> by, ReadOptions options, Merging merging)
       throws IOException, InterruptedException {
@@ -30,7 +30,10 @@ public final class GroupKeys {
         by.stream()
             .map(name -> new Groups(merging.synonymsOf(name), merging.optionFor(name)))
             .toArray(Groups[]::new);
-    joins = Stream.generate(Pairs::new).limit(Math.max(0, columnCount - 1)).toArray(Pairs[]::new);
+    joins =
+        Stream.generate(PairNumbers::new)
+            .limit(Math.max(0, columnCount - 1))
+            .toArray(PairNumbers[]::new);
   }
 
   public List<GroupColumn> columns() {
@@ -59,7 +62,7 @@ public final class GroupKeys {
 
     boolean isNameless(int row) {
       for (int[] column : numbers) {
-        if (column[row] != Numbering.NULL) {
+        if (column[row] != ValueNumbering.NULL) {
           return false;
         }
       }
@@ -69,7 +72,8 @@ public final class GroupKeys {
     int groupOf(int row) {
       int group = 0;
       for (int i = 0; i < numbers.length; i++) {
-        int own = numbers[i][row] == Numbering.NULL ? columns[i].numberOfNull() : numbers[i][row];
+        int own =
+            numbers[i][row] == ValueNumbering.NULL ? columns[i].numberOfNull() : numbers[i][row];
         group = i == 0 ? own : joins[i - 1].numberOf(group, own);
       }
       return group;
@@ -105,16 +109,16 @@ public final class GroupKeys {
   }
 
   /** By the groups' numbers. */
-  public List<List<Label>> labels() {
+  public List<List<GroupLabel>> labels() {
     if (columns.length == 0) {
       return List.of(List.of());
     }
-    List<List<Label>> labels = columns[0].labels().parallelStream().map(List::of).toList();
+    List<List<GroupLabel>> labels = columns[0].labels().parallelStream().map(List::of).toList();
     for (int i = 1; i < columns.length; i++) {
-      List<Label> own = columns[i].labels();
-      List<List<Label>> longer = new ArrayList<>();
+      List<GroupLabel> own = columns[i].labels();
+      List<List<GroupLabel>> longer = new ArrayList<>();
       for (int number = 0; number < joins[i - 1].count(); number++) {
-        List<Label> group = new ArrayList<>(i + 1);
+        List<GroupLabel> group = new ArrayList<>(i + 1);
         group.addAll(labels.get(joins[i - 1].firstOf(number)));
         group.add(own.get(joins[i - 1].secondOf(number)));
         longer.add(group);

@@ -28,7 +28,7 @@ public final class Grouping extends GroupedSets {
   private record Section(Column codes, int index) {}
 
   private final GroupKeys keys;
-  private final List<Partition> partitions;
+  private final List<GroupPartition> partitions;
   private final Spool spool;
 
   private Grouping(GroupKeys keys, Spool spool, long memoryBytes) {
@@ -36,7 +36,8 @@ public final class Grouping extends GroupedSets {
     this.spool = spool;
     // A batch is copied twice as it is sorted, and a core may have a part in several.
     long batchBytes = Math.min(8 << 20, memoryBytes / CORES / 32);
-    partitions = Stream.generate(() -> new Partition(batchBytes)).limit(Dealer.PARTITIONS).toList();
+    partitions =
+        Stream.generate(() -> new GroupPartition(batchBytes)).limit(Dealer.PARTITIONS).toList();
   }
 
   public static Grouping read(List<Column> codes, GroupKeys keys, Spool spool, long memoryBytes)
@@ -94,11 +95,11 @@ public final class Grouping extends GroupedSets {
   public <R> Map<Integer, R> build(Function<LargeBitmap, R> use)
       throws IOException, InterruptedException {
     Map<Integer, R> built = new ConcurrentHashMap<>(keys.count());
-    long batches = partitions.stream().mapToLong(Partition::batches).sum();
+    long batches = partitions.stream().mapToLong(GroupPartition::batches).sum();
     Parallel.forEach(
         partitions.stream()
             .filter(partition -> partition.batches() > 0)
-            .sorted(Comparator.comparingInt(Partition::batches).reversed())
+            .sorted(Comparator.comparingInt(GroupPartition::batches).reversed())
             .toList(),
         partition -> {
           // Twice its share, so that the largest group is not left to finish alone.

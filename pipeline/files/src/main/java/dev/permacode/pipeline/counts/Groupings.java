@@ -8,7 +8,7 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.manifest.GroupColumn;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +44,11 @@ public final class Groupings {
         (by, holder) -> {
           byNames.putIfAbsent(by.stream().map(GroupColumn::column).toList(), holder);
           for (int position = 0; position < by.size(); position++) {
-            Origin origin =
-                by.get(position).mark().map(text -> new Origin("", Mark.parse(text))).orElse(null);
+            NamedMark origin =
+                by.get(position)
+                    .mark()
+                    .map(text -> new NamedMark("", Mark.parse(text)))
+                    .orElse(null);
             byPosition.computeIfAbsent(position, _ -> new Origins("groups")).add(origin, holder);
           }
         });

@@ -2,7 +2,7 @@ package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.formats.Numbering;
+import dev.permacode.formats.ValueNumbering;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers one column's groups from 0 as they are met. Finding one that is known takes no lock. */
-final class Groups implements Numbering {
+final class Groups implements ValueNumbering {
   /** Each may be a file. */
   static final int MOST = 1_000_000;
 
@@ -123,8 +123,8 @@ final class Groups implements Numbering {
   }
 
   /** By number. */
-  synchronized List<Label> labels() {
-    return Label.ranked(names);
+  synchronized List<GroupLabel> labels() {
+    return GroupLabel.ranked(names);
   }
 
   synchronized int count() {

@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.formats.Batches;
-import dev.permacode.formats.Numbering;
+import dev.permacode.formats.ValueNumbering;
 import dev.permacode.pipeline.columns.Column;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,7 @@ final class NumberedColumns implements AutoCloseable {
   private final List<Column> columns = new ArrayList<>();
   private final List<Batches<int[]>> readers = new ArrayList<>();
 
-  void add(Column column, int section, Numbering numbering) {
+  void add(Column column, int section, ValueNumbering numbering) {
     columns.add(column);
     readers.add(column.input().readNumbers(section, numbering));
   }

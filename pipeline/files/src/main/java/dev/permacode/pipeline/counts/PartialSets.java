@@ -32,7 +32,7 @@ public record PartialSets(@Tag(1) List<Cell> cells, @Tag(2) long rows, @Tag(3) l
             set ->
                 (set.pieces().isEmpty() ? List.of(Bitmap.of()) : set.pieces())
                     .stream().map(piece -> spool.keep(BitmapFormat.ROARING.write(piece))).toList());
-    List<List<Label>> labels = keys.labels();
+    List<List<GroupLabel>> labels = keys.labels();
     return blocks -> {
       List<Cell> cells = new ArrayList<>();
       long bytes = 0;

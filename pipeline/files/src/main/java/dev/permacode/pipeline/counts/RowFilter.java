@@ -1,9 +1,9 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.strings.Strings;
-import dev.permacode.formats.Numbering;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.ValueNumbering;
 import dev.permacode.pipeline.input.InputFile;
 import java.io.IOException;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Tells which of a question's sets each row of some tables is in. Sets go by their positions. */
 final class RowFilter {
   private final GroupColumns columns;
-  private final List<Numbering> judges;
+  private final List<ValueNumbering> judges;
 
   /** For each set, the positions of its conditions. */
   private final int[][] conditionsOfSets;

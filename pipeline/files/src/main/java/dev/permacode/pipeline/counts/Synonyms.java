@@ -192,7 +192,7 @@ public enum Synonyms {
   /** The same for distinct names, of which one may be null. */
   void checkNames(List<byte @Nullable []> names, String option) {
     if (this == UNSAID && names.parallelStream().anyMatch(Synonyms::someKindRespells)) {
-      List<String> stems = names.parallelStream().map(Label::stemOf).toList();
+      List<String> stems = names.parallelStream().map(GroupLabel::stemOf).toList();
       Map<String, byte @Nullable []> byStem = HashMap.newHashMap(stems.size());
       for (int i = 0; i < stems.size(); i++) {
         byStem.put(stems.get(i), names.get(i));
@@ -227,7 +227,7 @@ public enum Synonyms {
     if (this != UNSAID || names.parallelStream().noneMatch(INTEGER::respells)) {
       return;
     }
-    List<String> stems = names.parallelStream().map(Label::stemOf).toList();
+    List<String> stems = names.parallelStream().map(GroupLabel::stemOf).toList();
     List<String> integers =
         stems.stream()
             .filter(

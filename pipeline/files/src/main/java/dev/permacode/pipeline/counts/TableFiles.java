@@ -11,8 +11,8 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.manifest.GroupColumn;
 import dev.permacode.pipeline.manifest.Manifest;
-import dev.permacode.pipeline.manifest.Origin;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.manifest.NamedMark;
+import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.Json;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
@@ -34,7 +34,7 @@ public final class TableFiles {
   record MadeFrom(String folder, String id, long revision) {}
 
   private record Cell(Supplier<byte[]> bytes, int length) {
-    SizedRow beside(List<Label> labels) {
+    SizedRow beside(List<GroupLabel> labels) {
       return new SizedRow(
           new BitmapTableWriter.Row(column -> labels.get(column).name(), bytes), length);
     }
@@ -44,23 +44,23 @@ public final class TableFiles {
 
   private final List<List<BitmapTableWriter.Row>> files = new ArrayList<>();
   private final BitmapTableWriter writer;
-  private final Map<String, Origin> groupCodes = new TreeMap<>();
+  private final Map<String, NamedMark> groupCodes = new TreeMap<>();
   private final int groups;
 
   public TableFiles(GroupedSets sets, GroupKeys keys, List<InputFile> from, Spool spool)
       throws IOException, InterruptedException {
     Map<String, String> marks = new TreeMap<>();
     keys.columns().forEach(by -> by.mark().ifPresent(mark -> marks.put(by.column(), mark)));
-    marks.forEach((column, mark) -> groupCodes.put(column, new Origin("", Mark.parse(mark))));
+    marks.forEach((column, mark) -> groupCodes.put(column, new NamedMark("", Mark.parse(mark))));
     List<String> names = keys.columns().stream().map(GroupColumn::column).toList();
     writer = new BitmapTableWriter(names, marks, Json.of(outputsOf(from)));
 
-    Parallel.Pending<List<List<Label>>> ranking = Parallel.start(keys::labels);
+    Parallel.Pending<List<List<GroupLabel>>> ranking = Parallel.start(keys::labels);
     Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, spool));
     groups = cells.size();
-    List<List<Label>> labels = ranking.get();
+    List<List<GroupLabel>> labels = ranking.get();
     List<SizedRow> rows =
-        Label.inOrder(labels)
+        GroupLabel.inOrder(labels)
             .boxed()
             .flatMap(
                 group ->
@@ -109,12 +109,12 @@ public final class TableFiles {
     return groups;
   }
 
-  public List<Plan.File> plan(List<InputFile> from, boolean isMarked) {
+  public List<OutputPlan.File> plan(List<InputFile> from, boolean isMarked) {
     List<String> added = List.of(BitmapTableWriter.COLUMN);
-    var columns = new Plan.NewColumns(added, isMarked ? added : List.of());
+    var columns = new OutputPlan.NewColumns(added, isMarked ? added : List.of());
     return IntStream.range(0, files.size())
         .mapToObj(file -> "bitmaps-%05d.parquet".formatted(file))
-        .map(name -> new Plan.File(name, from, columns, groupCodes, null))
+        .map(name -> new OutputPlan.File(name, from, columns, groupCodes, null))
         .toList();
   }
 

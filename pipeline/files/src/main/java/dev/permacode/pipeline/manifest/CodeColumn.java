@@ -23,7 +23,7 @@ record CodeColumn(
     Optional<Integer> mark) {
 
   /** Adds the marks that the list lacks to it. */
-  static List<CodeColumn> listOf(Map<String, Map<String, Origin>> byFile, List<String> marks) {
+  static List<CodeColumn> listOf(Map<String, Map<String, NamedMark>> byFile, List<String> marks) {
     Map<Mark, Integer> positions = new HashMap<>();
     List<CodeColumn> columns = new ArrayList<>();
     byFile.forEach(
@@ -47,9 +47,10 @@ record CodeColumn(
   }
 
   /** By file, and then by column. */
-  static Map<String, Map<String, Origin>> originsOf(List<CodeColumn> columns, List<String> marks) {
+  static Map<String, Map<String, NamedMark>> originsOf(
+      List<CodeColumn> columns, List<String> marks) {
     List<Mark> parsed = marks.stream().map(Mark::parse).toList();
-    Map<String, Map<String, Origin>> byFile = new HashMap<>();
+    Map<String, Map<String, NamedMark>> byFile = new HashMap<>();
     for (CodeColumn each : columns) {
       Mark mark =
           each.mark
@@ -57,7 +58,7 @@ record CodeColumn(
               .orElseGet(() -> Mark.ofFirstRelease(each.dictionaryIdentity, each.version));
       byFile
           .computeIfAbsent(each.file, _ -> new TreeMap<>())
-          .put(each.column, new Origin(each.dictionary, mark));
+          .put(each.column, new NamedMark(each.dictionary, mark));
     }
     return byFile;
   }

@@ -132,7 +132,7 @@ public record LogEntry(
       return new State(floor, owner, Map.of(), excusedParts, lost, forgotten, startedMicros);
     }
 
-    public State having(@Nullable Origin codes) {
+    public State having(@Nullable NamedMark codes) {
       if (codes == null || codes.dictionary().isEmpty()) {
         return this;
       }

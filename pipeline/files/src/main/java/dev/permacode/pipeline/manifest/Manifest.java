@@ -36,7 +36,7 @@ public record Manifest(
     Job job,
     Place place,
     @Nullable Mark mark,
-    List<Origin> also,
+    List<NamedMark> also,
     long listing,
     SortedMap<String, Entry> files) {
   static final int FORMAT = 2;
@@ -81,7 +81,7 @@ public record Manifest(
    * @param codeColumns whether the job added them or found them in its input
    * @param content null in a manifest of the first release
    */
-  public record Entry(long bytes, Map<String, Origin> codeColumns, @Nullable Content content) {}
+  public record Entry(long bytes, Map<String, NamedMark> codeColumns, @Nullable Content content) {}
 
   /** What tells a file from any other of its size. */
   public record Content(String crc32c, long rows, Optional<Input> input) {
@@ -122,13 +122,13 @@ public record Manifest(
       Optional<Map<String, Input>> withdrawn,
       Optional<Map<String, Input>> withdrawnEmpty) {
     record Also(String dictionary, long version, long size, String mark) {
-      static Also of(Origin origin) {
+      static Also of(NamedMark origin) {
         Mark mark = origin.mark();
         return new Also(origin.dictionary(), mark.version(), mark.size(), mark.toString());
       }
 
-      Origin origin() {
-        return new Origin(dictionary, Mark.parse(mark));
+      NamedMark origin() {
+        return new NamedMark(dictionary, Mark.parse(mark));
       }
     }
 
@@ -246,7 +246,7 @@ public record Manifest(
 
   public byte[] text(boolean besideJson) {
     Map<String, Long> sizes = new TreeMap<>();
-    Map<String, Map<String, Origin>> origins = new TreeMap<>();
+    Map<String, Map<String, NamedMark>> origins = new TreeMap<>();
     Map<String, Content> contents = new TreeMap<>();
     files.forEach(
         (name, entry) -> {
@@ -303,18 +303,18 @@ public record Manifest(
   }
 
   /** The file's columns of codes. */
-  public Map<String, Origin> codeColumnsOf(String name) {
+  public Map<String, NamedMark> codeColumnsOf(String name) {
     return Objects.requireNonNull(files.get(name)).codeColumns;
   }
 
   /** Of the codes that the job itself gave out or summed up, if it did and that is known. */
-  public @Nullable Origin origin() {
-    return mark == null || job.writesValues() ? null : new Origin(job.dictionary(), mark);
+  public @Nullable NamedMark origin() {
+    return mark == null || job.writesValues() ? null : new NamedMark(job.dictionary(), mark);
   }
 
   /** The same, for each of its columns. */
-  public List<Origin> origins() {
-    Origin first = origin();
+  public List<NamedMark> origins() {
+    NamedMark first = origin();
     return first == null ? List.of() : Stream.concat(Stream.of(first), also.stream()).toList();
   }
 }

@@ -15,16 +15,16 @@ import java.util.stream.Stream;
 
 /** Who may read each of a run's files: the strictest mode of those that it is made from. */
 final class Audiences {
-  private final Plan plan;
+  private final OutputPlan plan;
   private final Map<Location, Audience> byInput;
 
   /** By identity, as all of a summary's files share one long list. */
   private final IdentityHashMap<List<InputFile>, Audience> byInputs = new IdentityHashMap<>();
 
-  Audiences(Plan plan) throws IOException {
+  Audiences(OutputPlan plan) throws IOException {
     this.plan = plan;
     Set<Location> inputs = new LinkedHashSet<>();
-    for (Plan.File file : plan.files()) {
+    for (OutputPlan.File file : plan.files()) {
       if (byInputs.put(file.from(), Audience.EVERYONE) == null) {
         realOf(file.from()).forEach(inputs::add);
       }

@@ -1,6 +1,6 @@
 package dev.permacode.pipeline.output;
 
-import static dev.permacode.pipeline.output.Request.Option.APPEND;
+import static dev.permacode.pipeline.output.OutputRequest.Option.APPEND;
 
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -19,10 +19,10 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Keeps a file that is delivered again, under another name, from doubling a folder's rows. */
-record Copies(Request request, Destinations destinations, LogWriter writer) {
-  void check(Change change) throws IOException {
+record Copies(OutputRequest request, Destinations destinations, LogWriter writer) {
+  void check(FolderChange change) throws IOException {
     Map<Long, List<String>> added = bySize(change.target, addedBy(change));
-    if (added.isEmpty() || request.has(Request.Option.ALLOW_COPIES)) {
+    if (added.isEmpty() || request.has(OutputRequest.Option.ALLOW_COPIES)) {
       return;
     }
     ConcurrentSkipListMap<String, String> originals = new ConcurrentSkipListMap<>();
@@ -41,7 +41,7 @@ record Copies(Request request, Destinations destinations, LogWriter writer) {
                       change.folder.location().resolve(first.getValue()))
               + " Leave out %s, or if the rows are meant to be added, give --allow-copies."
                   .formatted(
-                      Change.describe(
+                      FolderChange.describe(
                           originals.keySet().stream().map(Revision::nameBefore).toList()));
       throw originals.size() == destinations.fileCount()
           ? Refusal.withNoGap(message)
@@ -50,7 +50,7 @@ record Copies(Request request, Destinations destinations, LogWriter writer) {
   }
 
   /** Lets later ids find the inputs of the manifest that the change is about to publish. */
-  void index(Change change, ManifestName manifest) throws IOException {
+  void index(FolderChange change, ManifestName manifest) throws IOException {
     // An earlier run of the id may have appended, though this one does not.
     boolean isNeeded =
         change.earlier == null
@@ -62,7 +62,7 @@ record Copies(Request request, Destinations destinations, LogWriter writer) {
     }
   }
 
-  private Set<String> addedBy(Change change) {
+  private Set<String> addedBy(FolderChange change) {
     Set<String> added = new TreeSet<>(change.target.files().keySet());
     if (change.earlier != null) {
       added.removeAll(change.earlier.files().keySet());
@@ -85,7 +85,7 @@ record Copies(Request request, Destinations destinations, LogWriter writer) {
   }
 
   /** Other ids', and for a part's late file, the other parts' too. */
-  private List<ManifestName> ofEarlierRuns(Change change) throws IOException {
+  private List<ManifestName> ofEarlierRuns(FolderChange change) throws IOException {
     boolean withParts = change.earlier != null && request.part().count() > 1;
     return change.takes && !withParts
         ? List.of()

@@ -107,7 +107,9 @@ final class Deletions {
     boolean mayBe = Globs.isOneOfMany(emptied.name()) && isEmptied(emptied);
     for (String name : mayBe ? parent.names() : Set.<String>of()) {
       OutputFolder beside = new OutputFolder(parent.resolve(name));
-      if (beside.location().isFolder() && beside.hasRecords() && !Names.dataIn(beside).isEmpty()) {
+      if (beside.location().isFolder()
+          && beside.hasRecords()
+          && !NameOwners.dataIn(beside).isEmpty()) {
         return true;
       }
     }
@@ -223,7 +225,7 @@ final class Deletions {
                 && (!lost.isEmpty()
                     || (revisionAbove > 0
                         && (state.floor() <= revisionAbove || isLeftOpen(folder, state))))
-                && Names.dataIn(folder).isEmpty()
+                && NameOwners.dataIn(folder).isEmpty()
             : revisionAbove > 0
                 && !files.isEmpty()
                 && namesIn(all).allMatch(files::contains)
@@ -283,7 +285,7 @@ final class Deletions {
     }
     LogEntry.State state = head.state().withoutLost(gone.lost);
     if (gone.isAll) {
-      long highest = Math.max(revisionAbove, Change.highestRevision(folder, head, ""));
+      long highest = Math.max(revisionAbove, FolderChange.highestRevision(folder, head, ""));
       if (gone.manifests.isEmpty()) {
         long ever = folder.highestRevisionEver("");
         highest = Math.max(highest, ever);

@@ -46,14 +46,14 @@ final class Destinations {
   }
 
   private final Location top;
-  private final Plan plan;
+  private final OutputPlan plan;
   private final Job job;
   private final Set<Location> inputs;
   private final List<String> names;
   private final Map<String, Map<String, Integer>> byFolder = new TreeMap<>();
   private final Set<String> foldersOfJob;
 
-  Destinations(Location top, Request request, Plan plan, Set<Location> inputs) {
+  Destinations(Location top, OutputRequest request, OutputPlan plan, Set<Location> inputs) {
     this.top = top;
     this.plan = plan;
     this.inputs = inputs;

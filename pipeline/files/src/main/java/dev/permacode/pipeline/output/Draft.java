@@ -4,7 +4,7 @@ import dev.permacode.client.Mark;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.manifest.Manifest;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -58,7 +58,7 @@ public record Draft(
   }
 
   /** As files hold them. */
-  public static List<String> marksOf(@Nullable Mark first, List<Origin> also) {
-    return Origin.marksOf(first, also).map(each -> each.abridged().toString()).toList();
+  public static List<String> marksOf(@Nullable Mark first, List<NamedMark> also) {
+    return NamedMark.marksOf(first, also).map(each -> each.abridged().toString()).toList();
   }
 }

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** Writes a plan's files as drafts, which changes nothing that a reader sees. */
 record Drafting(
-    Plan plan,
+    OutputPlan plan,
     Destinations destinations,
     Audiences audiences,
     LogWriter writer,
@@ -36,7 +36,10 @@ record Drafting(
                         contents,
                         marks,
                         cores,
-                        () -> plan.fingerprintOf(file).map(Plan.Fingerprint::ofContent).orElse(0L));
+                        () ->
+                            plan.fingerprintOf(file)
+                                .map(OutputPlan.Fingerprint::ofContent)
+                                .orElse(0L));
     writer.forEach(files, draftsAtOnce(), writeDraft);
     return List.of(written);
   }
@@ -67,7 +70,7 @@ record Drafting(
         writer.nameDraft(folder),
         audiences.of(file),
         writer.flushes(),
-        plan.fingerprintOf(file).map(Plan.Fingerprint::isOfWholeFile).orElse(true),
+        plan.fingerprintOf(file).map(OutputPlan.Fingerprint::isOfWholeFile).orElse(true),
         writer.manyDraftsIn(folder));
   }
 

@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.output;
 
-import static dev.permacode.pipeline.output.Request.Option.APPEND;
-import static dev.permacode.pipeline.output.Request.Option.NO_SYNC;
+import static dev.permacode.pipeline.output.OutputRequest.Option.APPEND;
+import static dev.permacode.pipeline.output.OutputRequest.Option.NO_SYNC;
 
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
@@ -52,7 +52,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   final OutputFolder top;
-  final Request request;
+  final OutputRequest request;
   final Scheduler scheduler;
   final LogWriter writer;
   final Notes notes;
@@ -65,7 +65,7 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   private boolean isReplay;
 
-  private FolderOutlet(Location folder, Request given, Instant started, Scheduler scheduler)
+  private FolderOutlet(Location folder, OutputRequest given, Instant started, Scheduler scheduler)
       throws IOException {
     this.scheduler = scheduler;
     top = new OutputFolder(folder);
@@ -111,14 +111,14 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   /** For a run that will read these PATHs. Close it when the run has ended, in any way. */
   public static FolderOutlet begin(
-      Location folder, Request request, List<Location> paths, Scheduler scheduler) {
+      Location folder, OutputRequest request, List<Location> paths, Scheduler scheduler) {
     return begin(folder, request, paths, scheduler.now(), scheduler);
   }
 
   /** The same, for a command whose PATHs were fixed when it started. */
   public static FolderOutlet begin(
       Location folder,
-      Request request,
+      OutputRequest request,
       List<Location> paths,
       Instant started,
       Scheduler scheduler) {
@@ -152,7 +152,7 @@ public final class FolderOutlet implements Outlet, Closeable {
     if (others.stream().anyMatch(other -> startedMicros < other && other <= nowMicros)) {
       throw Refusal.overtaken(top);
     }
-    long finished = Change.highestRevision(top, head, "");
+    long finished = FolderChange.highestRevision(top, head, "");
     return 1 + found.stream().mapToLong(Note::revision).reduce(finished, Math::max);
   }
 
@@ -410,7 +410,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   @Override
-  public Output open(Plan plan, SpareCores cores) throws IOException {
+  public Output open(OutputPlan plan, SpareCores cores) throws IOException {
     for (Location spelling : top.location().aliases()) {
       plan.files().forEach(file -> checkPartitions(spelling.resolve(file.name()), file.added()));
     }
@@ -426,7 +426,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   /** Readers take a folder {@code day=1} for a column, and prefer it to the file's own. */
-  private static void checkPartitions(Location file, Plan.NewColumns added) {
+  private static void checkPartitions(Location file, OutputPlan.NewColumns added) {
     for (Location above = file.parent(); above != null; above = above.parent()) {
       int equals = above.name().indexOf('=');
       for (String column : equals < 0 ? List.<String>of() : added.all()) {

@@ -1,6 +1,6 @@
 package dev.permacode.pipeline.output;
 
-import static dev.permacode.pipeline.output.Request.Option.APPEND;
+import static dev.permacode.pipeline.output.OutputRequest.Option.APPEND;
 
 import dev.permacode.pipeline.input.Floors;
 import dev.permacode.pipeline.input.InputFile;
@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** Tells whether readers of a folder must wait for the rows of a run that it refuses. */
-record Gap(OutputFolder top, Request request, List<InputFile> inputs) {
+record Gap(OutputFolder top, OutputRequest request, List<InputFile> inputs) {
   /** Whether it is a new hour, and not a straggler, or a slip that must not stop a sound folder. */
   boolean isLeft() throws IOException {
     if (request.forgets()) {
@@ -36,7 +36,7 @@ record Gap(OutputFolder top, Request request, List<InputFile> inputs) {
         inputs.stream().map(file -> Manifest.folderOf(file.name())).distinct().toList()) {
       OutputFolder folder = Destinations.folderAt(top.location(), below);
       if (!below.isEmpty()
-          && Names.dataIn(folder).isEmpty()
+          && NameOwners.dataIn(folder).isEmpty()
           && floors.closing(folder.location(), folder.head().state()).isEmpty()) {
         return true;
       }

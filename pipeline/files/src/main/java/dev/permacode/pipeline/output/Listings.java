@@ -18,13 +18,13 @@ import java.util.function.BinaryOperator;
  * file may go to any part, so all of the retry's parts in the folder answer together.
  */
 final class Listings {
-  private final Request request;
+  private final OutputRequest request;
   private final Notes notes;
-  private final Change top;
+  private final FolderChange top;
   private final boolean sharesOut;
   private final Set<String> own;
 
-  Listings(Request request, Notes notes, Change top, boolean sharesOut) {
+  Listings(OutputRequest request, Notes notes, FolderChange top, boolean sharesOut) {
     this.request = request;
     this.notes = notes;
     this.top = top;

@@ -265,7 +265,7 @@ final class LogWriter {
     if (!data.isEmpty()) {
       throw Refusal.withNoGap(
           "A run has begun to replace %s in %s. Run it again, or delete them first."
-              .formatted(Change.describe(data), folder));
+              .formatted(FolderChange.describe(data), folder));
     }
   }
 

@@ -23,5 +23,5 @@ public interface Outlet {
   }
 
   /** Refuses now whatever is known to stand in the plan's way. */
-  Output open(Plan plan, SpareCores cores) throws IOException;
+  Output open(OutputPlan plan, SpareCores cores) throws IOException;
 }

@@ -20,13 +20,13 @@ final class Reach {
    */
   final Set<String> passedOver = new ConcurrentSkipListSet<>();
 
-  private final Request request;
+  private final OutputRequest request;
   private final Destinations destinations;
-  private final Change top;
+  private final FolderChange top;
   private final LogWriter writer;
   private final Set<String> visited = new TreeSet<>();
 
-  Reach(Request request, Destinations destinations, Change top, LogWriter writer)
+  Reach(OutputRequest request, Destinations destinations, FolderChange top, LogWriter writer)
       throws IOException {
     this.request = request;
     this.destinations = destinations;
@@ -55,7 +55,8 @@ final class Reach {
       if (top.earlier != null && visited.contains(below)) {
         passedOver.add(below);
       }
-    } else if (isRerun() && Change.isOutranked(request.revision(), folder, writer.settle(folder))) {
+    } else if (isRerun()
+        && FolderChange.isOutranked(request.revision(), folder, writer.settle(folder))) {
       if (visited.contains(below)) {
         passedOver.add(below);
       }
@@ -99,7 +100,7 @@ final class Reach {
     return !folder.drafts().isEmpty() && folder.notes().isEmpty();
   }
 
-  static boolean holdsLowerRevision(OutputFolder folder, Request request) throws IOException {
+  static boolean holdsLowerRevision(OutputFolder folder, OutputRequest request) throws IOException {
     long revision = request.revision().number();
     // In this order, since a note goes only once its run's manifest is there.
     return folder.notes().stream().anyMatch(note -> note.revision() < revision)

@@ -19,7 +19,7 @@ public final class Replays {
   private Replays() {}
 
   /** Whether its id, revision and part have a manifest in DIR. */
-  public static boolean hasFinished(Location top, Request request) throws IOException {
+  public static boolean hasFinished(Location top, OutputRequest request) throws IOException {
     Revision revision = request.revision();
     return new OutputFolder(top)
         .manifestNames(revision.idDigest()).stream()
@@ -28,7 +28,7 @@ public final class Replays {
   }
 
   /** Whether its id and revision have a file for each of these inputs. */
-  public static boolean hasAll(Location top, Request request, List<InputFile> inputs)
+  public static boolean hasAll(Location top, OutputRequest request, List<InputFile> inputs)
       throws IOException {
     Revision revision = request.revision();
     Map<String, Set<String>> byFolder = new TreeMap<>();

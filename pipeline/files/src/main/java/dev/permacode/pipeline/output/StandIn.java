@@ -26,15 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class StandIn {
   private final OutputFolder top;
-  private final Request request;
+  private final OutputRequest request;
   private final Notes notes;
   private final LogWriter writer;
   private final Set<String> names;
-  private final List<Plan.File> written;
+  private final List<OutputPlan.File> written;
   private final boolean sharesOut;
   private final @Nullable Inputs inputs;
 
-  StandIn(FolderOutlet outlet, Plan plan) {
+  StandIn(FolderOutlet outlet, OutputPlan plan) {
     top = outlet.top;
     request = outlet.request;
     notes = outlet.notes;
@@ -46,7 +46,7 @@ final class StandIn {
   }
 
   /** Refuses a run that would leave some of it undone. The change is DIR's. */
-  void check(Change change) throws IOException {
+  void check(FolderChange change) throws IOException {
     List<Note> listings = new ArrayList<>();
     for (List<Note> ofRun : runsRetriedBy(change)) {
       Optional<Note> listing = onlyListingOf(ofRun);
@@ -60,7 +60,7 @@ final class StandIn {
   }
 
   /** No part commits before all have listed their inputs, so none is still to come. */
-  void checkAfterCommit(Change change) throws IOException {
+  void checkAfterCommit(FolderChange change) throws IOException {
     if (request.part().count() > 1 && !sharesOut) {
       new Listings(request, notes, change, false)
           .check(
@@ -69,7 +69,7 @@ final class StandIn {
     }
   }
 
-  private static List<List<Note>> runsRetriedBy(Change change) {
+  private static List<List<Note>> runsRetriedBy(FolderChange change) {
     return Stream.concat(change.retriedNotes(), change.notesOfEarlier())
         .distinct()
         .filter(note -> !note.command().equals(Forgetting.COMMAND))
@@ -88,7 +88,8 @@ final class StandIn {
   }
 
   /** The other run's notes keep readers out. */
-  static PermacodeException keptFor(Change change, Note note, String undone) throws IOException {
+  static PermacodeException keptFor(FolderChange change, Note note, String undone)
+      throws IOException {
     return Refusal.withNoGap(
         change.advice.following(
             "%s is kept for %s, which %sdid not finish. Run that again (if it is not wanted any more, run: permacode forget %s)"
@@ -96,13 +97,13 @@ final class StandIn {
   }
 
   /** Once this run has published, a partition's own run may have nothing left to add. */
-  void relieveRunsOf(Change partition) throws IOException {
+  void relieveRunsOf(FolderChange partition) throws IOException {
     String below = partition.target.below();
     for (Note note : partition.listingsOfOwnRuns()) {
       Note.Work work = partition.folder.workOf(note);
       Set<String> published =
           written.stream()
-              .map(Plan.File::name)
+              .map(OutputPlan.File::name)
               .filter(name -> name.startsWith(below))
               .map(name -> Job.digestOf(name.substring(below.length())))
               .collect(toSet());
@@ -113,7 +114,7 @@ final class StandIn {
   }
 
   /** Each part lists its inputs in a note before it looks, so of any two, one sees the other. */
-  void checkSharesNoName(Change change) throws IOException {
+  void checkSharesNoName(FolderChange change) throws IOException {
     Map<String, String> own =
         names.stream().collect(toMap(name -> Job.digestOf(name), name -> name));
     writer.forEach(
@@ -143,7 +144,9 @@ final class StandIn {
               "had %s%s and "
                   .formatted(
                       note.files() == 1 ? "a file" : "%,d files".formatted(note.files()),
-                      lacking.isEmpty() ? "" : " (this lacks " + Change.describe(lacking) + ")"));
+                      lacking.isEmpty()
+                          ? ""
+                          : " (this lacks " + FolderChange.describe(lacking) + ")"));
         }
         return isSameCommand || work.isPresent() ? Optional.empty() : Optional.of("");
       }
@@ -189,7 +192,7 @@ final class StandIn {
             .collect(groupingBy(Manifest::folderOf))
             .entrySet()) {
       OutputFolder folder = Destinations.folderAt(top.location(), inFolder.getKey());
-      if (!Change.isOutranked(request.revision(), folder, writer.settle(folder))) {
+      if (!FolderChange.isOutranked(request.revision(), folder, writer.settle(folder))) {
         Set<String> files =
             inFolder.getValue().stream()
                 .map(name -> request.revision().nameFor(name.substring(inFolder.getKey().length())))

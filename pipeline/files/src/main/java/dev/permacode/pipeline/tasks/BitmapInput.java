@@ -14,7 +14,7 @@ import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.TableGrouping;
 import dev.permacode.pipeline.input.Inputs;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.List;
@@ -36,7 +36,7 @@ public record BitmapInput(
   /** Files that are ready to be read. */
   public record Opened(
       List<Column> files,
-      @Nullable Origin origin,
+      @Nullable NamedMark origin,
       GroupKeys keys,
       Parallel.Pending<GroupedSets> read) {}
 
@@ -46,7 +46,7 @@ public record BitmapInput(
     if (isOfTables) {
       means.progress().show("Reading");
       BitmapTables tables = new BitmapTables(inputs, column, Question.EVERY_ROW, merging);
-      Origin origin = tables.origins().merge(merging.assumeSame());
+      NamedMark origin = tables.origins().merge(merging.assumeSame());
       GroupKeys keys = new GroupKeys(inputs.files(), by, options, merging);
       return new Opened(
           tables.columns(),
@@ -55,7 +55,7 @@ public record BitmapInput(
           () -> TableGrouping.read(tables, keys, spool, means.memoryBytes()));
     }
     List<Column> codes = Column.open(inputs.checked(), column, options);
-    Origin origin = Provenance.ofCodes(codes, options).merge(merging.assumeSame());
+    NamedMark origin = Provenance.ofCodes(codes, options).merge(merging.assumeSame());
     GroupKeys keys = new GroupKeys(inputs.files(), by, options, merging);
     means.progress().show("Reading", () -> Column.bytesRead(codes), Column.totalBytes(codes));
     return new Opened(

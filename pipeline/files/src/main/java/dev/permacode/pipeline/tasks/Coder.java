@@ -7,7 +7,7 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.formats.Framing;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.Output;
 import java.io.IOException;
 import java.util.List;
@@ -41,9 +41,9 @@ public interface Coder extends AutoCloseable {
       boolean exact,
       boolean listsInvalid) {
     /** Of each target's codes. */
-    public List<Origin> originsOf(List<Snapshot> snapshots) {
+    public List<NamedMark> originsOf(List<Snapshot> snapshots) {
       return IntStream.range(0, targets.size())
-          .mapToObj(i -> new Origin(targets.get(i).name(), snapshots.get(i).mark()))
+          .mapToObj(i -> new NamedMark(targets.get(i).name(), snapshots.get(i).mark()))
           .toList();
     }
   }
@@ -68,7 +68,7 @@ public interface Coder extends AutoCloseable {
   Crew crewOf(String dictionary);
 
   /** Once those have committed. Returns where the invalid rows are listed, if they are. */
-  @Nullable String writeCodes(Output out, List<Origin> origins)
+  @Nullable String writeCodes(Output out, List<NamedMark> origins)
       throws IOException, InterruptedException;
 
   /** Reads, looks up in each target's snapshot, and writes. It returns the same. */

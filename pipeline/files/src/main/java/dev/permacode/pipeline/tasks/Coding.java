@@ -11,7 +11,7 @@ import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -63,7 +63,7 @@ public record Coding(
   }
 
   /** The request is what else the codes depend on, besides the dictionaries and the columns. */
-  List<Plan.File> plansOf(List<Table> tables, String request)
+  List<OutputPlan.File> plansOf(List<Table> tables, String request)
       throws IOException, InterruptedException {
     String identity = target().dictionary().get().identity();
     return tables.stream().map(table -> table.plan(table.fingerprint(identity, request))).toList();

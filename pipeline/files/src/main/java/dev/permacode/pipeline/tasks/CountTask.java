@@ -9,8 +9,8 @@ import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.counts.BitmapTables;
 import dev.permacode.pipeline.counts.GroupKeys;
+import dev.permacode.pipeline.counts.GroupLabel;
 import dev.permacode.pipeline.counts.Groupings;
-import dev.permacode.pipeline.counts.Label;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.Respellings;
@@ -37,7 +37,7 @@ public final class CountTask {
 
   public record Total(long count, int files) {}
 
-  public record Group(List<Label> labels, long count) {}
+  public record Group(List<GroupLabel> labels, long count) {}
 
   /** The groups are in their order. */
   public record Answer(List<Group> groups, int files) {
@@ -63,11 +63,11 @@ public final class CountTask {
       GroupKeys keys = new GroupKeys(tables.files(), by, ReadOptions.DEFAULT, merging);
       try (Spool spool = means.newSpool()) {
         TableGrouping sets = TableGrouping.read(tables, keys, spool, means.memoryBytes());
-        Parallel.Pending<List<List<Label>>> ranking = Parallel.start(keys::labels);
+        Parallel.Pending<List<List<GroupLabel>>> ranking = Parallel.start(keys::labels);
         Map<Integer, Long> counts = sets.build(LargeBitmap::count);
-        List<List<Label>> labels = ranking.get();
+        List<List<GroupLabel>> labels = ranking.get();
         return new Answer(
-            Label.inOrder(labels)
+            GroupLabel.inOrder(labels)
                 .filter(counts::containsKey)
                 .mapToObj(
                     group ->

@@ -27,7 +27,7 @@ import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -98,7 +98,7 @@ public record DecodeTask(
   private void writeNone(Inputs inputs, Snapshot snapshot, Job job, Means means)
       throws IOException, InterruptedException {
     outlet.checkOutside(inputs);
-    try (Output out = outlet.open(new Plan(job, List.of()), means.cores())) {
+    try (Output out = outlet.open(new OutputPlan(job, List.of()), means.cores())) {
       out.write(snapshot.mark(), (_, _) -> 0);
     }
   }
@@ -118,7 +118,7 @@ public record DecodeTask(
       checkMarks(columns.get(i), snapshots.get(i));
     }
     List<Table> tables = Table.of(columns, NewColumn.VALUE, layout);
-    Plan plan = new Plan(job, tables.stream().map(table -> table.plan(null)).toList());
+    OutputPlan plan = new OutputPlan(job, tables.stream().map(table -> table.plan(null)).toList());
     Coder.Work work =
         new Coder.Work(targets, columns, tables, options.framing(), options.exact(), false);
     try (Output out = outlet.open(plan, means.cores());
@@ -171,10 +171,12 @@ public record DecodeTask(
       request.add(merging.synonyms() + " " + new TreeMap<>(merging.byColumn()));
     }
     tables.files().forEach(file -> request.add(Long.toString(file.source().fingerprint())));
-    var made = new Plan.Fingerprint(inputs.files().getFirst(), null, Layout.WHOLE_TABLE, request);
+    var made =
+        new OutputPlan.Fingerprint(inputs.files().getFirst(), null, Layout.WHOLE_TABLE, request);
     var file =
-        new Plan.File(name, inputs.files(), Plan.NewColumns.exportedTo(name), Map.of(), made);
-    try (Output out = outlet.open(new Plan(job, List.of(file)), means.cores())) {
+        new OutputPlan.File(
+            name, inputs.files(), OutputPlan.NewColumns.exportedTo(name), Map.of(), made);
+    try (Output out = outlet.open(new OutputPlan(job, List.of(file)), means.cores())) {
       out.write(
           snapshot.mark(),
           (_, to) -> EntriesOfCodes.export(name, to, snapshot, audience.members(), rows));
@@ -191,14 +193,14 @@ public record DecodeTask(
     origins.checkMixesWith(snapshot);
     origins.requireMarks(
         snapshot, merging.assumeSame() || bitmaps.stream().allMatch(DecodeTask::isPiped));
-    List<Plan.File> files =
+    List<OutputPlan.File> files =
         bitmaps.stream()
             .map(
                 file ->
-                    new Plan.File(
-                        file.name(), List.of(file), Plan.NewColumns.exportedTo(file.name())))
+                    new OutputPlan.File(
+                        file.name(), List.of(file), OutputPlan.NewColumns.exportedTo(file.name())))
             .toList();
-    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
+    try (Output out = outlet.open(new OutputPlan(job, files), means.cores())) {
       out.write(
           snapshot.mark(),
           (file, to) -> {

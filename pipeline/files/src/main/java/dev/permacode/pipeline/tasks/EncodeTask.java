@@ -10,7 +10,7 @@ import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -56,7 +56,8 @@ public record EncodeTask(
                 .collect(Collectors.joining(","))
             : "";
     Job job = Job.read("encode", coding.target().dictionary().get(), coding.options());
-    try (Output out = outlet.open(new Plan(job, coding.plansOf(tables, missesAt)), means.cores());
+    try (Output out =
+            outlet.open(new OutputPlan(job, coding.plansOf(tables, missesAt)), means.cores());
         Coder coder =
             means.coderOf(coding.workOn(columns, tables, missesAreNull && !outlet.isStream()))) {
       String invalidList = coder.encode(out, snapshots, coding.reading(), missesAreNull);

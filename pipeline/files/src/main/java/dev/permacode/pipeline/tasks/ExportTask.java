@@ -6,7 +6,7 @@ import dev.permacode.pipeline.columns.EntriesOfCodes;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.List;
@@ -46,14 +46,16 @@ public record ExportTask(
         Math.clamp(Math.ceilDiv(rows, FILES_WANTED), LEAST_ROWS_PER_FILE, MOST_ROWS_PER_FILE);
     int count = outlet.isStream() ? 1 : (int) Math.max(1, Math.ceilDiv(rows, target));
     long rowsPerFile = Math.ceilDiv(rows, count);
-    List<Plan.File> files =
+    List<OutputPlan.File> files =
         IntStream.range(0, count)
             .mapToObj(file -> "part-%05d.%s".formatted(file, ending))
-            .map(name -> new Plan.File(name, List.of(), Plan.NewColumns.exportedTo(name)))
+            .map(
+                name ->
+                    new OutputPlan.File(name, List.of(), OutputPlan.NewColumns.exportedTo(name)))
             .toList();
     Job job = Job.read("export", dictionary, since == 0 ? ending : ending + " since " + since);
     LongAdder done = new LongAdder();
-    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
+    try (Output out = outlet.open(new OutputPlan(job, files), means.cores())) {
       means.progress().show("Exporting", done::sum, rows);
       out.write(
           snapshot.mark(),

@@ -14,14 +14,14 @@ import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.Background;
 import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -191,7 +191,7 @@ public record LoadTask(
   }
 
   private Result rehearse(
-      PendingLoads loads, Coder coder, Progress progress, Map<String, Duration> phases)
+      PendingLoads loads, Coder coder, StepListener progress, Map<String, Duration> phases)
       throws IOException, InterruptedException {
     progress.show("Checking");
     Map<Load, Prepared> prepared = prepare(loads, coder);
@@ -216,7 +216,7 @@ public record LoadTask(
   private Result commitAndWrite(
       PendingLoads loads,
       Coder coder,
-      Progress progress,
+      StepListener progress,
       @Nullable Output out,
       Map<String, Duration> phases)
       throws IOException, InterruptedException {
@@ -226,11 +226,11 @@ public record LoadTask(
     // The last one's phases include its wait for the others.
     phases.putAll(results.lastEntry().getValue().phases());
     List<Counts> counts = new ArrayList<>();
-    List<Origin> origins = new ArrayList<>();
+    List<NamedMark> origins = new ArrayList<>();
     for (Target target : coding.targets()) {
       LoadResult load = Objects.requireNonNull(results.get(target.name()));
       counts.add(countsOf(coder, counts.size(), load.version(), load.added(), load.size()));
-      origins.add(new Origin(target.name(), load.mark()));
+      origins.add(new NamedMark(target.name(), load.mark()));
     }
     String invalidList = null;
     if (out != null) {
@@ -298,8 +298,8 @@ public record LoadTask(
       throws IOException, InterruptedException {
     Dictionary dictionary = coding.target().dictionary().get();
     Job job = Job.load(dictionary, coding.target().column(), loadId, part, coding.options());
-    List<Plan.File> files = coding.plansOf(tables, "");
-    return to.open(new Plan(job, split ? table : null, files), means.cores());
+    List<OutputPlan.File> files = coding.plansOf(tables, "");
+    return to.open(new OutputPlan(job, split ? table : null, files), means.cores());
   }
 
   /** The output is a witness too: it may show what a restored cluster no longer knows. */

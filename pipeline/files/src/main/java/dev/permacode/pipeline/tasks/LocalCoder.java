@@ -14,7 +14,7 @@ import dev.permacode.pipeline.columns.Encoding;
 import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.columns.ValueTable;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
@@ -81,7 +81,7 @@ public final class LocalCoder implements Coder {
   }
 
   @Override
-  public @Nullable String writeCodes(Output out, List<Origin> origins)
+  public @Nullable String writeCodes(Output out, List<NamedMark> origins)
       throws IOException, InterruptedException {
     return pass().write(out, work.tables(), origins);
   }

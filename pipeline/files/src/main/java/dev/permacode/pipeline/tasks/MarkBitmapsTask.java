@@ -12,7 +12,7 @@ import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -37,13 +37,15 @@ public record MarkBitmapsTask(Selection selection, Target target, Outlet outlet)
     }
     Dictionary dictionary = target.dictionary().get();
     Snapshot snapshot = dictionary.latest();
-    List<Plan.File> files =
+    List<OutputPlan.File> files =
         bitmaps.stream()
-            .map(file -> new Plan.File(file.name(), List.of(file), Plan.NewColumns.NONE))
+            .map(
+                file -> new OutputPlan.File(file.name(), List.of(file), OutputPlan.NewColumns.NONE))
             .toList();
     LongAdder codes = new LongAdder();
     try (Output out =
-        outlet.open(new Plan(Job.read("mark", dictionary, "bitmaps"), files), means.cores())) {
+        outlet.open(
+            new OutputPlan(Job.read("mark", dictionary, "bitmaps"), files), means.cores())) {
       means.progress().show("Marking");
       out.write(
           snapshot.mark(),

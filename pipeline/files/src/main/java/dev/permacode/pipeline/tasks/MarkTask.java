@@ -13,7 +13,7 @@ import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.output.OutputPlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +43,7 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
     Job job =
         Job.read(
             "mark", dictionary, Job.digestOf(coding.target().column(), name, coding.options()));
-    Plan plan = new Plan(job, codes.stream().map(Column::markedCopy).toList());
+    OutputPlan plan = new OutputPlan(job, codes.stream().map(Column::markedCopy).toList());
     try (Output out = outlet.open(plan, means.cores());
         BulkEncoder encoder = snapshot.bulkEncoder()) {
       Encoding encoding = new Encoding(values, encoder::newStream, null);

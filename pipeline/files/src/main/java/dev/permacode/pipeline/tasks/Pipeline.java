@@ -4,7 +4,7 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.support.MemoryPool;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -39,11 +39,11 @@ public final class Pipeline {
     return options.withMemoryBytes(usable / 2).withSpillFolder(spillFolder);
   }
 
-  public <R> R run(Task<R> task, Progress progress) throws IOException, InterruptedException {
+  public <R> R run(Task<R> task, StepListener progress) throws IOException, InterruptedException {
     return run(task, progress, LocalCoder::new);
   }
 
-  public <R> R run(Task<R> task, Progress progress, Coder.Maker coders)
+  public <R> R run(Task<R> task, StepListener progress, Coder.Maker coders)
       throws IOException, InterruptedException {
     try (MemoryPool.Lease _ = memory.lease(bytesPerTask)) {
       return task.run(means(progress, coders));
@@ -51,7 +51,7 @@ public final class Pipeline {
   }
 
   /** One task's, for a caller that keeps count of its tasks itself. */
-  public Task.Means means(Progress progress, Coder.Maker coders) {
+  public Task.Means means(StepListener progress, Coder.Maker coders) {
     return new Task.Means(bytesPerTask, cores, spillFolder, progress, coders);
   }
 }

@@ -5,7 +5,7 @@ import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.SpareCores;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -13,7 +13,11 @@ import java.nio.file.Path;
 public interface Task<R> {
   /** What one run may use. */
   record Means(
-      long memoryBytes, SpareCores cores, Path spillFolder, Progress progress, Coder.Maker coders) {
+      long memoryBytes,
+      SpareCores cores,
+      Path spillFolder,
+      StepListener progress,
+      Coder.Maker coders) {
     private static final int SHARE_FOR_INVALID_ROWS = 64;
 
     /** Where they wait to be listed. */

@@ -5,7 +5,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
-import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
@@ -29,8 +29,8 @@ public record CommandsNote(@Nullable FolderOutlet outlet) implements Closeable {
   private static final Part OF_NO_RUN = new Part(0, Integer.MAX_VALUE);
 
   public static CommandsNote leave(
-      Location out, Function<Part, Request> requests, List<Location> paths) {
-    Request request = requests.apply(OF_NO_RUN);
+      Location out, Function<Part, OutputRequest> requests, List<Location> paths) {
+    OutputRequest request = requests.apply(OF_NO_RUN);
     try {
       Location folder = out.real();
       return folder instanceof LocalFile local && !staysOpenToWorkers(local)

@@ -3,7 +3,7 @@ package dev.permacode.pipeline.worker;
 import dev.permacode.client.Mark;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.columns.Column;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.Draft;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.support.Parallel;
@@ -29,7 +29,7 @@ final class Drafts implements Output {
   }
 
   @Override
-  public void write(@Nullable Mark mark, List<Origin> also, Contents contents)
+  public void write(@Nullable Mark mark, List<NamedMark> also, Contents contents)
       throws IOException, InterruptedException {
     List<String> marks = Draft.marksOf(mark, also);
     written =

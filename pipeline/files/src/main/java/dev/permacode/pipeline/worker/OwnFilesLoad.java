@@ -5,7 +5,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
-import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.LoadTask;
@@ -45,7 +45,7 @@ public record OwnFilesLoad(
     String loadId,
     LoadTask.Terms terms,
     @Nullable Location out,
-    Function<Part, Request> requests,
+    Function<Part, OutputRequest> requests,
     CommandsNote note,
     LoadTask.Committer committer)
     implements Task<LoadTask.Result> {

@@ -11,10 +11,10 @@ import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.input.Unfinished;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.output.FolderOutlet;
+import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.pipeline.output.Replays;
-import dev.permacode.pipeline.output.Request;
 import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.LoadTask;
 import dev.permacode.pipeline.tasks.Pipeline;
@@ -90,7 +90,7 @@ final class OwnPart implements LoadTask.Committer {
         return pipeline.run(
             new LoadTask(
                 coding, request.loadId(), request.part(), false, request.terms(), outlet, this),
-            Progress.NONE);
+            StepListener.NONE);
       } catch (PermacodeException e) {
         if (outlet != null) {
           outlet.failedWith(e);
@@ -128,7 +128,7 @@ final class OwnPart implements LoadTask.Committer {
     return new WorkerReply.Chosen(meantHere(request, roots), folders, isReplay);
   }
 
-  private static boolean hasFinished(Location out, Request request) {
+  private static boolean hasFinished(Location out, OutputRequest request) {
     try {
       return Replays.hasFinished(out, request);
     } catch (IOException itsRunWillSayWhy) {

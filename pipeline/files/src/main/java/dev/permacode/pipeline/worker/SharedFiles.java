@@ -2,7 +2,7 @@ package dev.permacode.pipeline.worker;
 
 import dev.permacode.core.env.Spool;
 import dev.permacode.pipeline.columns.Column;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +17,9 @@ final class SharedFiles {
   final List<Portion> portions;
 
   private final List<Column> files;
-  private final Progress progress;
+  private final StepListener progress;
 
-  SharedFiles(Team team, List<Column> files, boolean bySections, Progress progress) {
+  SharedFiles(Team team, List<Column> files, boolean bySections, StepListener progress) {
     this.team = team;
     this.files = files;
     this.progress = progress;

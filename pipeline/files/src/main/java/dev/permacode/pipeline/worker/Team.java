@@ -239,7 +239,7 @@ final class Team implements AutoCloseable {
       return scheduler.since(heardNanos);
     }
 
-    /** For how long its {@link Activity} has not moved, in work that started then. */
+    /** For how long its {@link WatchedTransport} has not moved, in work that started then. */
     long stillNanos(long startNanos) {
       return System.nanoTime() - Math.max(startNanos, activeNanos);
     }

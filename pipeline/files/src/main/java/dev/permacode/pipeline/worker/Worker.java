@@ -203,7 +203,7 @@ public final class Worker implements AutoCloseable {
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       Guard guard = guardFor(call, caller);
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
-      Activity activity = new Activity(transport);
+      WatchedTransport activity = new WatchedTransport(transport);
       Permacode client = Permacode.connect(activity, settings.cluster, options);
       jobs.put(id, new WorkerJob(client, activity, known, pipeline, guard, caller));
     }

@@ -13,9 +13,9 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Pass;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.Draft;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.pipeline.tasks.LocalCoder;
 import dev.permacode.pipeline.tasks.Pipeline;
@@ -48,7 +48,7 @@ final class WorkerJob implements AutoCloseable {
   }
 
   volatile long heardNanos;
-  final Activity activity;
+  final WatchedTransport activity;
 
   private final Permacode client;
   private final KnownDictionaries known;
@@ -71,7 +71,7 @@ final class WorkerJob implements AutoCloseable {
 
   WorkerJob(
       Permacode client,
-      Activity activity,
+      WatchedTransport activity,
       KnownDictionaries known,
       Pipeline pipeline,
       Guard roots,
@@ -82,7 +82,7 @@ final class WorkerJob implements AutoCloseable {
     this.client = client;
     this.pipeline = pipeline;
     this.roots = roots;
-    means = pipeline.means(Progress.NONE, LocalCoder::new);
+    means = pipeline.means(StepListener.NONE, LocalCoder::new);
     blocks = new KeptBlocks(means.newSpool());
   }
 
@@ -232,7 +232,7 @@ final class WorkerJob implements AutoCloseable {
       throws IOException, InterruptedException {
     Coder.Work work = open(request.batch(), NewColumn.CODE);
     List<Snapshot> snapshots = new ArrayList<>();
-    for (Origin origin : request.outputs().origins()) {
+    for (NamedMark origin : request.outputs().origins()) {
       Rule rule = Codec.decode(Rule.class, request.rules().get(snapshots.size()));
       snapshots.add(snapshotOf(origin).under(rule).reading(request.reading()));
     }
@@ -255,7 +255,7 @@ final class WorkerJob implements AutoCloseable {
     }
   }
 
-  private Snapshot snapshotOf(Origin origin) {
+  private Snapshot snapshotOf(NamedMark origin) {
     Snapshot snapshot =
         Objects.requireNonNull(dictionaries.get(origin.dictionary())).at(origin.mark().version());
     snapshot.checkMark(origin.mark(), "the command");
@@ -290,7 +290,7 @@ final class WorkerJob implements AutoCloseable {
       throws IOException, InterruptedException {
     Peers peers = new Peers(client, job);
     Coder.Work work = open(request.batch(), NewColumn.CODE);
-    List<Origin> origins = request.outputs().origins();
+    List<NamedMark> origins = request.outputs().origins();
     try (Drafts out = draftsOf(work, request.outputs())) {
       out.write(
           origins.getFirst().mark(),

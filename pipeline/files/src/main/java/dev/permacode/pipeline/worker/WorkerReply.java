@@ -30,7 +30,7 @@ sealed interface WorkerReply {
 
   record Fed(Reply.@Nullable Wanted next) implements WorkerReply {}
 
-  /** A worker has no place while other jobs take its memory. See {@link Activity#count}. */
+  /** A worker has no place while other jobs take its memory. See {@link WatchedTransport#count}. */
   record Joined(boolean hasPlace, long activity) implements WorkerReply {}
 
   /** The PATHs that the worker will read, and in a restatement its files' folders. */

@@ -10,11 +10,11 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.input.Hidden;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Draft;
-import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.pipeline.tasks.BitmapInput;
 import dev.permacode.pipeline.tasks.LoadTask;
 import dev.permacode.store.Audience;
@@ -143,10 +143,10 @@ sealed interface WorkerRequest<R extends WorkerReply> {
 
   record Backup(long dictionary, String folder) {}
 
-  record OwnOutput(String folder, Request request) {}
+  record OwnOutput(String folder, OutputRequest request) {}
 
   /** Whose codes each target's are, and a draft for each of the batch's files. */
-  record Outputs(List<Origin> origins, List<DraftPlace> drafts) {}
+  record Outputs(List<NamedMark> origins, List<DraftPlace> drafts) {}
 
   /** A {@link Draft}, as it travels. */
   record DraftPlace(

@@ -5,7 +5,7 @@ import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.counts.PartialSets;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.BitmapInput;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.Task;
@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 public record WorkersBitmaps(Workers workers, Selection selection) implements BitmapTask.Readers {
   @Override
   public List<Supplier<byte[]>> read(
-      List<Column> files, BitmapInput input, Spool spool, Progress progress)
+      List<Column> files, BitmapInput input, Spool spool, StepListener progress)
       throws IOException, InterruptedException {
     try (Team team = workers.teamFor(selection.paths())) {
       return new SharedFiles(team, files, false, progress)

@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.worker;
 
-import dev.permacode.backup.Batches;
 import dev.permacode.backup.Carrier;
+import dev.permacode.backup.ListPieces;
 import dev.permacode.backup.LocalCarrier;
 import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
@@ -92,7 +92,7 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
       List<List<Addition>> shares =
           fitting.stream()
               .gather(Gatherers.windowFixed(shardsEach))
-              .flatMap(some -> Batches.of(some, Shared::jsonBytes, REQUEST_BYTES).stream())
+              .flatMap(some -> ListPieces.of(some, Shared::jsonBytes, REQUEST_BYTES).stream())
               .toList();
 
       List<BackupManifest.Part> parts = new ArrayList<>(dispatch(run, shares, copied));

@@ -11,7 +11,7 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.NewColumn;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.tasks.Coder;
@@ -175,7 +175,7 @@ final class WorkersCoder implements Coder {
   }
 
   @Override
-  public @Nullable String writeCodes(Output out, List<Origin> origins)
+  public @Nullable String writeCodes(Output out, List<NamedMark> origins)
       throws IOException, InterruptedException {
     Map<String, Ticket> tickets = tickets();
     return write(
@@ -213,7 +213,7 @@ final class WorkersCoder implements Coder {
   private @Nullable String write(
       String label,
       Output out,
-      List<Origin> origins,
+      List<NamedMark> origins,
       BiFunction<Batch, WorkerRequest.Outputs, WorkerRequest<WorkerReply.Written>> request)
       throws IOException, InterruptedException {
     try (Spool spool = means.spoolForInvalidRows()) {

@@ -28,7 +28,7 @@ final class GroupsTest {
     List<int[]> numbers = batches.parallelStream().map(this::numbersOf).toList();
 
     List<String> names = batches.stream().flatMap(List::stream).toList();
-    List<Label> labels = groups.labels();
+    List<GroupLabel> labels = groups.labels();
     assertThat(labels).hasSize((int) names.stream().distinct().count());
     assertThat(
             numbers.stream()

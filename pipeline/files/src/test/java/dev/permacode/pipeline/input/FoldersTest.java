@@ -9,8 +9,8 @@ import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
-import dev.permacode.pipeline.output.Request;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.output.OutputRequest;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.CountTask;
 import dev.permacode.pipeline.tasks.Pipeline;
@@ -60,7 +60,7 @@ final class FoldersTest {
 
   private void bitmap(Path input, String column, String by, String out) throws Exception {
     try (FolderOutlet outlet =
-        FolderOutlet.begin(at(out), Request.of("bitmap"), List.of(), new SystemScheduler())) {
+        FolderOutlet.begin(at(out), OutputRequest.of("bitmap"), List.of(), new SystemScheduler())) {
       run(
           new BitmapTask(
               Selection.of(new LocalFile(input)),
@@ -74,7 +74,7 @@ final class FoldersTest {
   }
 
   private <R> R run(Task<R> task) throws Exception {
-    return new Pipeline(64 << 20, folder).run(task, Progress.NONE);
+    return new Pipeline(64 << 20, folder).run(task, StepListener.NONE);
   }
 
   private long count(String... paths) throws Exception {

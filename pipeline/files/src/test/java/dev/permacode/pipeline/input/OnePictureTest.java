@@ -12,8 +12,8 @@ import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
-import dev.permacode.pipeline.output.Request;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.output.OutputRequest;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.CountTask;
 import dev.permacode.pipeline.tasks.Pipeline;
@@ -75,7 +75,7 @@ final class OnePictureTest {
 
   private FolderOutlet begin(String out) {
     return FolderOutlet.begin(
-        direct.resolve(out), Request.of("bitmap"), List.of(), new SystemScheduler());
+        direct.resolve(out), OutputRequest.of("bitmap"), List.of(), new SystemScheduler());
   }
 
   private void bitmap(String out, String... groups) throws Exception {
@@ -100,7 +100,7 @@ final class OnePictureTest {
   }
 
   private <R> R run(Task<R> task) throws Exception {
-    return new Pipeline(64 << 20, folder).run(task, Progress.NONE);
+    return new Pipeline(64 << 20, folder).run(task, StepListener.NONE);
   }
 
   private Selection select(String path) throws IOException {

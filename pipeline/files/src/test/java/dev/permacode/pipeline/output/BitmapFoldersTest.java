@@ -16,7 +16,7 @@ import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.OutputFolder;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.CountTask;
 import dev.permacode.pipeline.tasks.Pipeline;
@@ -57,7 +57,8 @@ final class BitmapFoldersTest {
   }
 
   private FolderOutlet begin(String out) {
-    return FolderOutlet.begin(at(out), Request.of("bitmap"), List.of(), new SystemScheduler());
+    return FolderOutlet.begin(
+        at(out), OutputRequest.of("bitmap"), List.of(), new SystemScheduler());
   }
 
   private void bitmap(Outlet outlet, String... paths) throws Exception {
@@ -83,13 +84,13 @@ final class BitmapFoldersTest {
   }
 
   private <R> R run(Task<R> task) throws Exception {
-    return new Pipeline(64 << 20, folder).run(task, Progress.NONE);
+    return new Pipeline(64 << 20, folder).run(task, StepListener.NONE);
   }
 
-  private static Plan planOf(String name) {
-    return new Plan(
+  private static OutputPlan planOf(String name) {
+    return new OutputPlan(
         Job.bitmap(null, List.of(), ""),
-        List.of(new Plan.File(name, List.of(), Plan.NewColumns.NONE)));
+        List.of(new OutputPlan.File(name, List.of(), OutputPlan.NewColumns.NONE)));
   }
 
   private String modeOf(String name) throws IOException {

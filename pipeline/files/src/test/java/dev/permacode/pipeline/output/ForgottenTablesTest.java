@@ -7,7 +7,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.input.Selection;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.Pipeline;
 import java.io.IOException;
@@ -26,7 +26,7 @@ final class ForgottenTablesTest extends OneLake {
   @TempDir Path spills;
 
   private void sumUp(String path) throws Exception {
-    Request request = Request.of("bitmap", Request.Option.OVERWRITE);
+    OutputRequest request = OutputRequest.of("bitmap", OutputRequest.Option.OVERWRITE);
     try (FolderOutlet outlet =
         FolderOutlet.begin(lake.at("out/eu"), request, List.of(), new SystemScheduler())) {
       BitmapTask task =
@@ -38,7 +38,7 @@ final class ForgottenTablesTest extends OneLake {
               Merging.DEFAULT,
               null,
               outlet);
-      var _ = new Pipeline(64 << 20, spills).run(task, Progress.NONE);
+      var _ = new Pipeline(64 << 20, spills).run(task, StepListener.NONE);
     }
   }
 

@@ -166,7 +166,7 @@ final class Lake {
 
   private void carryOut(Run run) throws Exception {
     CURRENT.set(run);
-    Request request = run.line.request(run.part);
+    OutputRequest request = run.line.request(run.part);
     try (FolderOutlet outlet = FolderOutlet.begin(at(run.line.out()), request, List.of(), actors)) {
       LoadLine line =
           run.line.with(outlet.request.revision().number(), run.line.parts(), run.line.rows());

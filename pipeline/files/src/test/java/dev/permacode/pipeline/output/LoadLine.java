@@ -109,15 +109,15 @@ record LoadLine(
     return isUnder(folder, out) && other < revision && (!appends || owner.equals(id));
   }
 
-  Request request(int part) {
-    Set<Request.Option> options = EnumSet.of(Request.Option.NO_SYNC);
+  OutputRequest request(int part) {
+    Set<OutputRequest.Option> options = EnumSet.of(OutputRequest.Option.NO_SYNC);
     if (appends) {
-      options.add(Request.Option.APPEND);
+      options.add(OutputRequest.Option.APPEND);
     }
     if (overwrites) {
-      options.add(Request.Option.OVERWRITE);
+      options.add(OutputRequest.Option.OVERWRITE);
     }
-    return new Request(command(), new Revision(id, revision), new Part(part, parts), options);
+    return new OutputRequest(command(), new Revision(id, revision), new Part(part, parts), options);
   }
 
   boolean isBitmap() {
@@ -150,14 +150,14 @@ record LoadLine(
         .toList();
   }
 
-  Plan plan(int part) throws IOException {
+  OutputPlan plan(int part) throws IOException {
     Location landing = land(part);
-    List<Plan.File> files = new ArrayList<>();
+    List<OutputPlan.File> files = new ArrayList<>();
     for (Row row : rowsOf(part)) {
       String name = nameOf(row);
       Location input = landing.resolve(name);
       InputFile file = new InputFile(name, new Source(input, name), input, null);
-      files.add(new Plan.File(name, List.of(file), Plan.NewColumns.NONE));
+      files.add(new OutputPlan.File(name, List.of(file), OutputPlan.NewColumns.NONE));
     }
     Job job =
         new Job(
@@ -171,7 +171,7 @@ record LoadLine(
             Optional.empty(),
             Optional.empty(),
             Optional.of(""));
-    return new Plan(job, files);
+    return new OutputPlan(job, files);
   }
 
   @Override

@@ -227,8 +227,8 @@ final class PublishingTest extends OneLake {
 
   private void writeShareOf(String files, int part) throws Exception {
     LoadLine line = LoadLine.of(files + " --id h --parts 2");
-    Plan share = line.plan(part);
-    Plan plan = new Plan(share.job(), LoadLine.of(files).inputs(0), share.files());
+    OutputPlan share = line.plan(part);
+    OutputPlan plan = new OutputPlan(share.job(), LoadLine.of(files).inputs(0), share.files());
     try (FolderOutlet outlet =
             FolderOutlet.begin(lake.at("out"), line.request(part), List.of(), lake.actors);
         Output output = outlet.open(plan, new SpareCores(lake.actors, 0))) {

@@ -28,7 +28,7 @@ final class ActivityTest {
   }
 
   private static long riseOverHeartbeats(LongUnaryOperator workAt) {
-    Activity activity = new Activity((_, _) -> new CompletableFuture<>());
+    WatchedTransport activity = new WatchedTransport((_, _) -> new CompletableFuture<>());
     long before = activity.count();
     for (long beat = 0; beat < HEARTBEATS; beat++) {
       var report =
@@ -56,7 +56,7 @@ final class ActivityTest {
 
   @Test
   void anotherJobsBytesHideNoStall(@TempDir Path folder) throws Exception {
-    Activity idle = new Activity((_, _) -> new CompletableFuture<>());
+    WatchedTransport idle = new WatchedTransport((_, _) -> new CompletableFuture<>());
     long before = idle.count();
     Files.write(folder.resolve("another-jobs"), new byte[2 << 20]);
     KnownIssue.expectFailure(

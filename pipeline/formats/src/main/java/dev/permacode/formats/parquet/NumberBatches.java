@@ -2,25 +2,25 @@ package dev.permacode.formats.parquet;
 
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
-import dev.permacode.formats.Numbering;
+import dev.permacode.formats.ValueNumbering;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A section's rows as their values' numbers. An entry of a dictionary page is numbered once. */
 final class NumberBatches implements Batches<int[]> {
-  private static final int UNKNOWN = Numbering.NULL - 1;
+  private static final int UNKNOWN = ValueNumbering.NULL - 1;
   private static final int BYTES_AT_ONCE = 64 << 10;
 
   private final ColumnReader reader;
   private final ValueText text;
-  private final Numbering numbering;
+  private final ValueNumbering numbering;
   private final int[] numbers = new int[ROWS];
   private final Strings value = new Strings();
   private int count;
   private Values.@Nullable Dictionary dictionary;
   private int[] numbersOfEntries = {};
 
-  NumberBatches(ColumnReader reader, ValueText text, Numbering numbering) {
+  NumberBatches(ColumnReader reader, ValueText text, ValueNumbering numbering) {
     this.reader = reader;
     this.text = text;
     this.numbering = numbering;
@@ -63,7 +63,7 @@ final class NumberBatches implements Batches<int[]> {
       }
     }
     if (values == null) {
-      Arrays.fill(numbers, count, end, Numbering.NULL);
+      Arrays.fill(numbers, count, end, ValueNumbering.NULL);
       count = end;
       return;
     }
@@ -96,7 +96,7 @@ final class NumberBatches implements Batches<int[]> {
   private int numberOf(Values values) {
     value.clear();
     text.add(values, value);
-    return value.isNull(0) ? Numbering.NULL : numbering.numberOf(value, 0);
+    return value.isNull(0) ? ValueNumbering.NULL : numbering.numberOf(value, 0);
   }
 
   @Override

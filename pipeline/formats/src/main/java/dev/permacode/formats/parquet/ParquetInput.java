@@ -5,9 +5,9 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input;
-import dev.permacode.formats.Numbering;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.ValueNumbering;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,7 @@ final class ParquetInput extends ParquetRows implements Input {
   }
 
   @Override
-  public Batches<int[]> readNumbers(int section, Numbering numbering) {
+  public Batches<int[]> readNumbers(int section, ValueNumbering numbering) {
     return new NumberBatches(reader(section, false), text, numbering);
   }
 

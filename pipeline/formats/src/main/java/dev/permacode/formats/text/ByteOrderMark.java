@@ -22,7 +22,7 @@ final class ByteOrderMark {
   }
 
   /** A reader drops one mark, so a file whose first value starts with one needs another. */
-  static void protect(Sink firstChunk) {
+  static void protect(ChunkSink firstChunk) {
     if (starts(firstChunk.bytes(), 0, firstChunk.size())) {
       byte[] bytes = firstChunk.toArray();
       firstChunk.clear();

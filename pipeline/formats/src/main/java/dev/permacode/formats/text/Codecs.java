@@ -34,7 +34,7 @@ final class Codecs {
     return new BufferedInputStream(stored, READ_BYTES);
   }
 
-  static final class None implements Codec {
+  static final class None implements CompressionCodec {
     @Override
     public InputStream decompress(InputStream stored, Source source) {
       return stored;
@@ -46,7 +46,7 @@ final class Codecs {
     }
   }
 
-  record Gzip(boolean mayBePadded) implements Codec {
+  record Gzip(boolean mayBePadded) implements CompressionCodec {
     private static final int DEFLATE_BYTES = 1 << 14;
 
     @Override
@@ -63,18 +63,18 @@ final class Codecs {
     }
 
     @Override
-    public Sink compress(Sink chunk) throws IOException {
+    public ChunkSink compress(ChunkSink chunk) throws IOException {
       if (!DigitMember.suits(chunk)) {
-        return Codec.super.compress(chunk);
+        return CompressionCodec.super.compress(chunk);
       }
-      Sink part = Sink.borrow();
+      ChunkSink part = ChunkSink.borrow();
       DigitMember.write(chunk, part);
       chunk.giveBack();
       return part;
     }
   }
 
-  static final class Zstandard implements Codec {
+  static final class Zstandard implements CompressionCodec {
     private static final int LARGEST_WINDOW_BITS = 31;
 
     @Override
@@ -91,7 +91,7 @@ final class Codecs {
     }
   }
 
-  static final class Bzip2 implements Codec {
+  static final class Bzip2 implements CompressionCodec {
     @Override
     public InputStream decompress(InputStream stored, Source source) throws IOException {
       return new BZip2CompressorInputStream(buffered(stored), true);
@@ -103,7 +103,7 @@ final class Codecs {
     }
   }
 
-  static final class Xz implements Codec {
+  static final class Xz implements CompressionCodec {
     @Override
     public InputStream decompress(InputStream stored, Source source) throws IOException {
       WindowMemory memory = new WindowMemory(source);
@@ -131,7 +131,7 @@ final class Codecs {
     }
   }
 
-  static final class Lz4Frames implements Codec {
+  static final class Lz4Frames implements CompressionCodec {
     /** The faster library can't read blocks that refer to earlier ones, as Python's do. */
     @Override
     public InputStream decompress(InputStream stored, Source source) throws IOException {
@@ -151,7 +151,7 @@ final class Codecs {
     }
   }
 
-  static final class SnappyFrames implements Codec {
+  static final class SnappyFrames implements CompressionCodec {
     @Override
     public InputStream decompress(InputStream stored, Source source) throws IOException {
       return new SnappyFramedInputStream(new SnappyChunks(buffered(stored)));

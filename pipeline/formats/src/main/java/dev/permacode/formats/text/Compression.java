@@ -39,7 +39,7 @@ enum Compression {
   }
 
   /** Each is a class of its own, so that its library is loaded only when a file needs it. */
-  Codec codec() {
+  CompressionCodec codec() {
     return switch (this) {
       case NONE -> new Codecs.None();
       case GZIP, PADDED_GZIP -> new Codecs.Gzip(this == PADDED_GZIP);

@@ -26,7 +26,7 @@ final class CsvCells implements OutputStyle.ValueWriter {
   }
 
   @Override
-  public void write(byte[] bytes, int start, int end, Sink out) {
+  public void write(byte[] bytes, int start, int end, ChunkSink out) {
     boolean special =
         start == end || (style.hasQuotes() && FORMULA_STARTS.indexOf(bytes[start]) >= 0);
     for (int at = start; at < end; at++) {
@@ -54,7 +54,7 @@ final class CsvCells implements OutputStyle.ValueWriter {
             && delimiter.startsEarlyAfter(bytes, at, end));
   }
 
-  private void writeQuoted(byte[] bytes, int start, int end, Sink out) {
+  private void writeQuoted(byte[] bytes, int start, int end, ChunkSink out) {
     int escape = style.escapes(true) ? '\\' : '"';
     out.add('"');
     for (int at = start; at < end; at++) {
@@ -66,7 +66,7 @@ final class CsvCells implements OutputStyle.ValueWriter {
     out.add('"');
   }
 
-  private void writeEscaped(byte[] bytes, int start, int end, Sink out) {
+  private void writeEscaped(byte[] bytes, int start, int end, ChunkSink out) {
     for (int at = start; at < end; at++) {
       int next = bytes[at] & 0xff;
       if (isSpecial[next] || startsDelimiter(bytes, at, end)) {

@@ -267,7 +267,7 @@ final class CsvDialect extends TableDialect {
         new ArrayList<>(Collections.nCopies(originals.size(), shape.delimiter().bytes));
     openings.set(0, NOTHING);
     byte[] ending = copies ? lineBreak : LINE_FEED;
-    Sink top = new Sink();
+    ChunkSink top = new ChunkSink();
     if (copies) {
       gainsColumn = true;
       top.add(opening.getBytes(ISO_8859_1));
@@ -301,7 +301,7 @@ final class CsvDialect extends TableDialect {
         top.toArray(), copies, dropped, openings, none, keepsEmptyLines, ending, ending, cells);
   }
 
-  private void copyHeader(List<String> dropped, Sink top) {
+  private void copyHeader(List<String> dropped, ChunkSink top) {
     checkHeaderExtends();
     if (dropped.isEmpty()) {
       top.add(table.shape().header());

@@ -263,7 +263,7 @@ final class CsvRows extends Rows {
   }
 
   @Override
-  boolean copyOpenEnded(Sink out) {
+  boolean copyOpenEnded(ChunkSink out) {
     if (isEmptyLine()) {
       return false;
     }

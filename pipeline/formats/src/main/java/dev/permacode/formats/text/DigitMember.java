@@ -24,11 +24,11 @@ final class DigitMember {
   /** For each symbol: its bits as they are written, above a byte with their number. */
   private static final int[] CODES = codes();
 
-  private final Sink stored;
+  private final ChunkSink stored;
   private long pending;
   private int pendingBits;
 
-  private DigitMember(Sink stored) {
+  private DigitMember(ChunkSink stored) {
     this.stored = stored;
   }
 
@@ -59,14 +59,14 @@ final class DigitMember {
   }
 
   /** By a sample from all over it, past any header. Other bytes only take more room. */
-  static boolean suits(Sink chunk) {
+  static boolean suits(ChunkSink chunk) {
     return chunk.size() >= LEAST_BYTES
         && IntStream.rangeClosed(1, SAMPLES)
             .map(i -> chunk.bytes()[(int) ((long) chunk.size() * i / SAMPLES) - 1 - i % 16])
             .allMatch(each -> "0123456789\r\n".indexOf(each) >= 0);
   }
 
-  static void write(Sink chunk, Sink stored) {
+  static void write(ChunkSink chunk, ChunkSink stored) {
     stored.add(HEADER);
     DigitMember member = new DigitMember(stored);
     member.describeCode();

@@ -34,8 +34,8 @@ record FromUtf8(Chunks chunks, Charset encoding) implements Chunks {
   }
 
   @Override
-  public boolean fill(Sink out) {
-    Sink rows = Sink.borrow();
+  public boolean fill(ChunkSink out) {
+    ChunkSink rows = ChunkSink.borrow();
     boolean hasMore = chunks.fill(rows);
     byte[] converted = new String(rows.bytes(), 0, rows.size(), UTF_8).getBytes(encoding);
     rows.giveBack();

@@ -16,7 +16,7 @@ import org.xerial.snappy.Snappy;
  * How Hadoop frames LZ4 and Snappy: a block is its size, and then pieces, each after its stored
  * size, until they add up. There are no checksums.
  */
-record HadoopBlocks(Shrinker shrinker, Expander expander) implements Codec {
+record HadoopBlocks(Shrinker shrinker, Expander expander) implements CompressionCodec {
   /** Hadoop's readers have 256 KiB for a piece, whether stored or expanded. */
   private static final int WRITTEN_BYTES = 128 << 10;
 
@@ -31,7 +31,7 @@ record HadoopBlocks(Shrinker shrinker, Expander expander) implements Codec {
     int expand(byte[] stored, byte[] into, int room) throws IOException;
   }
 
-  static Codec lz4() {
+  static CompressionCodec lz4() {
     LZ4Factory lz4 = LZ4Factory.safeInstance();
     return new HadoopBlocks(
         lz4.fastCompressor()::compress,
@@ -44,7 +44,7 @@ record HadoopBlocks(Shrinker shrinker, Expander expander) implements Codec {
         });
   }
 
-  static Codec snappy() {
+  static CompressionCodec snappy() {
     return new HadoopBlocks(
         Snappy::compress,
         (stored, into, room) -> {

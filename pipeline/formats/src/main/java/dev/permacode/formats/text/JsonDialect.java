@@ -165,7 +165,7 @@ final class JsonDialect implements Dialect {
     }
     List<byte[]> openings = new ArrayList<>();
     for (String name : names) {
-      Sink opening = new Sink();
+      ChunkSink opening = new ChunkSink();
       if (!openings.isEmpty()) {
         opening.add(',');
       } else if (!copies) {
@@ -187,7 +187,7 @@ final class JsonDialect implements Dialect {
         JsonDialect::writeValue);
   }
 
-  private static void writeValue(byte[] bytes, int start, int end, Sink out) {
+  private static void writeValue(byte[] bytes, int start, int end, ChunkSink out) {
     if (!Utf8.isValid(bytes, start, end - start)) {
       throw new BadRow("JSON can't hold the value, because it is not valid UTF-8. Use CSV.");
     }
@@ -200,7 +200,7 @@ final class JsonDialect implements Dialect {
     out.add('"');
   }
 
-  private static void writeEscaped(String text, Sink out) {
+  private static void writeEscaped(String text, ChunkSink out) {
     StringBuilder json = new StringBuilder("\"");
     JsonStringEncoder.getInstance().quoteAsString(text, json);
     out.add(json.append('"').toString().getBytes(UTF_8));

@@ -48,7 +48,7 @@ class JsonLines extends Rows {
   }
 
   @Override
-  boolean copyOpenEnded(Sink out) {
+  boolean copyOpenEnded(ChunkSink out) {
     if (rowEnd == rowStart) {
       return false;
     }

@@ -15,7 +15,7 @@ final class JsonWithout extends JsonLines {
   }
 
   @Override
-  boolean copyOpenEnded(Sink out) {
+  boolean copyOpenEnded(ChunkSink out) {
     if (isEmptyLine()) {
       return false;
     }
@@ -26,7 +26,7 @@ final class JsonWithout extends JsonLines {
   }
 
   /** Copies all but the closing brace, and says whether any field was kept. */
-  private boolean copyOpenObject(int brace, String prefix, Sink out) {
+  private boolean copyOpenObject(int brace, String prefix, ChunkSink out) {
     byte[] bytes = window.bytes;
     boolean keptAny = false;
     out.add('{');

@@ -31,7 +31,7 @@ record OutputStyle(
   /** A null code that is alone in its row of a table. */
   static final byte[] LONE_NULL = {'"', '"'};
 
-  void writeNull(Sink out) {
+  void writeNull(ChunkSink out) {
     if (none == null) {
       throw new BadRow(
           "its null would be an empty line, which many readers skip, and the later values would move"
@@ -44,6 +44,6 @@ record OutputStyle(
   /** Writes a value so that it reads back the same, or throws {@link BadRow}. */
   interface ValueWriter {
     /** The array must have {@link ByteSearch#SLACK}, as that of a batch of values does. */
-    void write(byte[] bytes, int start, int end, Sink out);
+    void write(byte[] bytes, int start, int end, ChunkSink out);
   }
 }

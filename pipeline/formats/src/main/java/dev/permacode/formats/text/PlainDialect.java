@@ -68,7 +68,7 @@ final class PlainDialect extends TableDialect {
         NOTHING, false, List.of(), List.of(NOTHING), none, false, LINE_FEED, LINE_FEED, values);
   }
 
-  static void writeValue(byte[] bytes, int start, int end, Sink out) {
+  static void writeValue(byte[] bytes, int start, int end, ChunkSink out) {
     if (start == end) {
       throw cannotHold("is the empty string, which would be read as a null");
     }
@@ -116,7 +116,7 @@ final class PlainDialect extends TableDialect {
     }
 
     @Override
-    boolean copyOpenEnded(Sink out) {
+    boolean copyOpenEnded(ChunkSink out) {
       // The new column takes the place of the only one.
       return true;
     }

@@ -49,7 +49,7 @@ abstract class Rows {
    * Copies the current row so that one more cell can follow. Copies nothing and gives false for an
    * empty line that should stay one.
    */
-  abstract boolean copyOpenEnded(Sink out);
+  abstract boolean copyOpenEnded(ChunkSink out);
 
   /** Whether the current line is no row of the table. */
   boolean isEmptyLine() {

@@ -11,32 +11,33 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over a section, which turns its rows into batches. */
 abstract class SectionReader<T> implements Batches<T> {
-  private final Section section;
+  private final TextSection section;
   final Rows rows;
   final RowCheck check;
   private long rowsRead;
   private boolean ended;
 
-  private SectionReader(Section section, RowCheck check, Rows rows) {
+  private SectionReader(TextSection section, RowCheck check, Rows rows) {
     this.section = section;
     this.check = check;
     this.rows = rows;
   }
 
-  static Batches<Strings> values(Section section) {
+  static Batches<Strings> values(TextSection section) {
     return values(section, section.open());
   }
 
-  static OfValues values(Section section, Rows parser) {
+  static OfValues values(TextSection section, Rows parser) {
     return new OfValues(section, section.check(), parser, SectionReader::addOwnValue);
   }
 
-  static Batches<Codes> codes(Section section) {
+  static Batches<Codes> codes(TextSection section) {
     return new OfCodes(section);
   }
 
   /** See {@link TableFile#repeat}. */
-  static OfValues repeating(Section section, RowCheck check, byte @Nullable [] value, Rows parser) {
+  static OfValues repeating(
+      TextSection section, RowCheck check, byte @Nullable [] value, Rows parser) {
     return new OfValues(
         section,
         check,
@@ -104,7 +105,7 @@ abstract class SectionReader<T> implements Batches<T> {
     private @Nullable OfValues follower;
 
     private OfValues(
-        Section section, RowCheck check, Rows parser, BiConsumer<Rows, Strings> addValue) {
+        TextSection section, RowCheck check, Rows parser, BiConsumer<Rows, Strings> addValue) {
       super(section, check, parser);
       this.addValue = addValue;
     }
@@ -169,7 +170,7 @@ abstract class SectionReader<T> implements Batches<T> {
     private final long[] codes = new long[ROWS];
     private int count;
 
-    OfCodes(Section section) {
+    OfCodes(TextSection section) {
       super(section, section.check(), section.open());
     }
 

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class SectionWriter<T> implements Chunks {
   /** Writes one row of a batch as a cell. */
   interface CellWriter<T> {
-    void write(T batch, int row, OutputStyle style, Sink out);
+    void write(T batch, int row, OutputStyle style, ChunkSink out);
   }
 
-  private final Section section;
+  private final TextSection section;
   private final OutputStyle style;
   private final List<Cursor<T>> columns = new ArrayList<>();
   private final IntFunction<Cursor<T>> opener;
@@ -28,7 +28,10 @@ final class SectionWriter<T> implements Chunks {
   private long rowsLagged;
 
   SectionWriter(
-      Section section, OutputStyle style, IntFunction<Cursor<T>> opener, CellWriter<T> cellWriter) {
+      TextSection section,
+      OutputStyle style,
+      IntFunction<Cursor<T>> opener,
+      CellWriter<T> cellWriter) {
     this.section = section;
     this.style = style;
     this.opener = opener;
@@ -36,7 +39,7 @@ final class SectionWriter<T> implements Chunks {
   }
 
   @Override
-  public boolean fill(Sink out) {
+  public boolean fill(ChunkSink out) {
     while (columns.size() < style.openings().size()) {
       columns.add(opener.apply(columns.size()));
     }
@@ -62,7 +65,7 @@ final class SectionWriter<T> implements Chunks {
   }
 
   /** Says whether more rows may follow. */
-  private boolean addStride(@Nullable Rows input, Sink out) {
+  private boolean addStride(@Nullable Rows input, ChunkSink out) {
     for (int i = 0; i < Batches.STRIDE && !out.isFull(); i++) {
       boolean more = advance();
       if (input != null && input.next() != more) {
@@ -90,7 +93,7 @@ final class SectionWriter<T> implements Chunks {
   }
 
   /** The rest of the batch needs no look at the table, as far as its next null. */
-  private void addCodesAlone(Cursor<T> cells, Sink out) {
+  private void addCodesAlone(Cursor<T> cells, ChunkSink out) {
     if (cells.batch() instanceof Codes codes) {
       int next = cells.row() + 1;
       int added =

@@ -37,7 +37,7 @@ public final class SharedRead {
     List<SectionReader.OfValues> readers = new ArrayList<>();
     for (Input column : columns) {
       TextInput text = (TextInput) rowsOf(column);
-      Section section = text.section(index);
+      TextSection section = text.section(index);
       Rows parser =
           readers.isEmpty() ? section.open() : section.openOn(readers.getFirst().rows.window);
       SectionReader.OfValues reader =

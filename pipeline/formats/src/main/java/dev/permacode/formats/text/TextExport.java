@@ -29,7 +29,7 @@ final class TextExport implements Chunks {
   }
 
   @Override
-  public boolean fill(Sink out) {
+  public boolean fill(ChunkSink out) {
     boolean hasMore = addBatches(out);
     if (!hasBegun && !csv) {
       ByteOrderMark.protect(out);
@@ -38,7 +38,7 @@ final class TextExport implements Chunks {
     return hasMore;
   }
 
-  private boolean addBatches(Sink out) {
+  private boolean addBatches(ChunkSink out) {
     while (!out.isFull()) {
       if (batch == null || row == batch.values().count()) {
         batch = entries.next();
@@ -52,7 +52,7 @@ final class TextExport implements Chunks {
     return true;
   }
 
-  private void addRows(Strings values, Codes codes, Sink out) {
+  private void addRows(Strings values, Codes codes, ChunkSink out) {
     for (; row < values.count() && !out.isFull(); row++) {
       int start = values.start(row);
       addRow(
@@ -65,7 +65,7 @@ final class TextExport implements Chunks {
   }
 
   /** An erased value has no bytes. */
-  private void addRow(byte @Nullable [] bytes, int start, int end, long code, Sink out) {
+  private void addRow(byte @Nullable [] bytes, int start, int end, long code, ChunkSink out) {
     if (csv) {
       if (bytes != null) {
         cells.write(bytes, start, end, out);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class TextInput implements Input {
   private final TextFile file;
   private final Dialect dialect;
-  private final List<Section> sections = new ArrayList<>();
+  private final List<TextSection> sections = new ArrayList<>();
 
   private final List<Span> spans;
   private final boolean isAlone;
@@ -35,11 +35,11 @@ final class TextInput implements Input {
         isAlone ? dialect.checksOfRows(spans.size()) : dialect.checks(spans.size());
     for (Span span : spans) {
       int number = sections.size();
-      sections.add(new Section(file, dialect, span, number == 0, () -> checks.apply(number)));
+      sections.add(new TextSection(file, dialect, span, number == 0, () -> checks.apply(number)));
     }
   }
 
-  Section section(int index) {
+  TextSection section(int index) {
     return sections.get(index);
   }
 
@@ -82,7 +82,7 @@ final class TextInput implements Input {
   public long bytesRead() {
     return sections.isEmpty()
         ? file.source().sizeBytes()
-        : sections.stream().mapToLong(Section::bytesRead).sum();
+        : sections.stream().mapToLong(TextSection::bytesRead).sum();
   }
 
   @Override
@@ -102,7 +102,7 @@ final class TextInput implements Input {
 
   /** Beside a column of the file's own, the rows are checked as that is read. */
   SectionReader.OfValues repeat(int index, byte @Nullable [] value, Rows parser) {
-    Section section = section(index);
+    TextSection section = section(index);
     return SectionReader.repeating(section, isAlone ? section.check() : _ -> {}, value, parser);
   }
 

@@ -22,7 +22,7 @@ final class TextOutput {
    */
   private static final int MOST_BYTES_AHEAD = 32 << 20;
 
-  private record Begun(List<Sink> ahead, Chunks section, boolean hasMore) {}
+  private record Begun(List<ChunkSink> ahead, Chunks section, boolean hasMore) {}
 
   private TextOutput() {}
 
@@ -36,7 +36,7 @@ final class TextOutput {
       throws IOException {
     if (compression != Compression.NONE) {
       try (Chunks chunks = chunksOf.apply(0)) {
-        Codec codec = compression.codec();
+        CompressionCodec codec = compression.codec();
         if (codec.joinsParts()) {
           writeParts(to, codec, header, chunks);
         } else {
@@ -60,40 +60,40 @@ final class TextOutput {
 
   private static void drain(Chunks chunks, OutputStream out) throws IOException {
     for (boolean hasMore = true; hasMore; ) {
-      Sink chunk = Sink.borrow();
+      ChunkSink chunk = ChunkSink.borrow();
       hasMore = chunks.fill(chunk);
       chunk.handOver(out);
     }
   }
 
   /** The last frame is written even if it is empty, so that a file without rows is valid. */
-  private static void writeParts(Destination to, Codec codec, byte[] header, Chunks chunks)
-      throws IOException {
-    InOrder.Tasks<Sink> tasks =
+  private static void writeParts(
+      Destination to, CompressionCodec codec, byte[] header, Chunks chunks) throws IOException {
+    InOrder.Tasks<ChunkSink> tasks =
         new InOrder.Tasks<>() {
           private byte[] start = header;
           private boolean hasMore = true;
 
           @Override
-          public @Nullable Supplier<Sink> next() {
+          public @Nullable Supplier<ChunkSink> next() {
             if (!hasMore) {
               return null;
             }
-            Sink chunk = Sink.borrow();
+            ChunkSink chunk = ChunkSink.borrow();
             chunk.add(start);
             start = OutputStyle.NOTHING;
             hasMore = chunks.fill(chunk);
             return () -> compress(chunk, codec);
           }
         };
-    try (InOrder<Sink> frames = to.cores().inOrder(tasks)) {
-      for (Sink frame; (frame = frames.next()) != null; ) {
+    try (InOrder<ChunkSink> frames = to.cores().inOrder(tasks)) {
+      for (ChunkSink frame; (frame = frames.next()) != null; ) {
         frame.handOver(to.out());
       }
     }
   }
 
-  private static Sink compress(Sink chunk, Codec codec) {
+  private static ChunkSink compress(ChunkSink chunk, CompressionCodec codec) {
     try {
       return codec.compress(chunk);
     } catch (IOException e) {
@@ -120,12 +120,12 @@ final class TextOutput {
 
   private static Begun begin(Chunks section, Set<Chunks> open, Thread writer) {
     open.add(section);
-    List<Sink> ahead = new ArrayList<>();
+    List<ChunkSink> ahead = new ArrayList<>();
     // With no core to spare, the writer is making the section whose turn it is.
     long room = Thread.currentThread().equals(writer) ? 0 : MOST_BYTES_AHEAD;
     boolean hasMore = true;
     while (hasMore && room > 0) {
-      Sink chunk = Sink.borrow();
+      ChunkSink chunk = ChunkSink.borrow();
       hasMore = section.fill(chunk);
       ahead.add(chunk);
       room -= chunk.size();
@@ -134,7 +134,7 @@ final class TextOutput {
   }
 
   private static void finish(Begun begun, Set<Chunks> open, OutputStream out) throws IOException {
-    for (Sink chunk : begun.ahead()) {
+    for (ChunkSink chunk : begun.ahead()) {
       chunk.handOver(out);
     }
     if (begun.hasMore()) {

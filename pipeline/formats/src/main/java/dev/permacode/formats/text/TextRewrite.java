@@ -18,7 +18,7 @@ import java.util.function.Function;
 record TextRewrite(
     TextFile file,
     Dialect dialect,
-    List<Section> sections,
+    List<TextSection> sections,
     OutputStyle inUtf8,
     List<String> newNames)
     implements Rewrite {
@@ -58,7 +58,7 @@ record TextRewrite(
         });
   }
 
-  private static void writeCode(Codes codes, int row, OutputStyle style, Sink out) {
+  private static void writeCode(Codes codes, int row, OutputStyle style, ChunkSink out) {
     if (codes.has(row)) {
       out.addDecimal(codes.get(row));
     } else {
@@ -66,7 +66,7 @@ record TextRewrite(
     }
   }
 
-  private static void writeValue(Strings values, int row, OutputStyle style, Sink out) {
+  private static void writeValue(Strings values, int row, OutputStyle style, ChunkSink out) {
     if (values.isNull(row)) {
       style.writeNull(out);
     } else {

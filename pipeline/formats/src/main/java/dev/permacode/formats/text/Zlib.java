@@ -11,7 +11,7 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.Inflater;
 
 /** Hadoop's default codec. The JDK's reader stops in silence after the first of several streams. */
-final class Zlib implements Codec {
+final class Zlib implements CompressionCodec {
   private static final int BLOCK_BYTES = 1 << 16;
 
   @Override

@@ -7,9 +7,9 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
-import dev.permacode.formats.Numbering;
 import dev.permacode.formats.Options;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.ValueNumbering;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -72,7 +72,7 @@ final class Tables {
   static List<String> readByNumber(Path file) {
     Input input = open(file, null);
     List<String> numbered = new ArrayList<>();
-    Numbering numbering =
+    ValueNumbering numbering =
         (batch, i) -> {
           numbered.add(new String(batch.bytes(), batch.start(i), batch.length(i), ISO_8859_1));
           return numbered.size() - 1;
@@ -82,7 +82,7 @@ final class Tables {
       try (Batches<int[]> batches = input.readNumbers(section, numbering)) {
         for (int[] batch; (batch = batches.next()) != null; ) {
           for (int number : batch) {
-            values.add(number == Numbering.NULL ? null : numbered.get(number));
+            values.add(number == ValueNumbering.NULL ? null : numbered.get(number));
           }
         }
       }

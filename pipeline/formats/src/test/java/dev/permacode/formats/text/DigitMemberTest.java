@@ -13,14 +13,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DigitMemberTest {
-  private static byte[] inflated(Sink stored) throws IOException {
+  private static byte[] inflated(ChunkSink stored) throws IOException {
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(stored.toArray()))) {
       return in.readAllBytes();
     }
   }
 
-  private static Sink linesOf(String opening) {
-    Sink chunk = new Sink();
+  private static ChunkSink linesOf(String opening) {
+    ChunkSink chunk = new ChunkSink();
     chunk.add("user_id_code\n".getBytes(US_ASCII));
     long[] codes = new Random(1).longs(20_000, 1, 300_000_000).toArray();
     var _ = chunk.addLines(codes, 0, opening.getBytes(US_ASCII), new byte[] {'\n'});
@@ -32,12 +32,12 @@ class DigitMemberTest {
   void zlibReadsAnyBytes(int length) throws IOException {
     Random random = new Random(length);
     for (int otherPercent = 0; otherPercent <= 100; otherPercent += 5) {
-      Sink chunk = new Sink();
+      ChunkSink chunk = new ChunkSink();
       for (int at = 0; at < length; at++) {
         boolean isOther = random.nextInt(100) < otherPercent;
         chunk.add(isOther ? random.nextInt(256) : "0123456789\r\n".charAt(random.nextInt(12)));
       }
-      Sink stored = new Sink();
+      ChunkSink stored = new ChunkSink();
 
       DigitMember.write(chunk, stored);
 
@@ -47,12 +47,12 @@ class DigitMemberTest {
 
   @Test
   void itHalvesLinesOfCodesAndLeavesOtherTextToZlib() throws IOException {
-    Sink codes = linesOf("");
+    ChunkSink codes = linesOf("");
     byte[] text = codes.toArray();
     assertThat(DigitMember.suits(codes)).isTrue();
     assertThat(DigitMember.suits(linesOf("a,"))).isFalse();
 
-    Sink stored = new Codecs.Gzip(false).compress(codes);
+    ChunkSink stored = new Codecs.Gzip(false).compress(codes);
 
     assertThat(stored.size()).isLessThan(text.length / 2);
     assertThat(inflated(stored)).isEqualTo(text);

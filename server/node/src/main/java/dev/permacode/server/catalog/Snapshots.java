@@ -21,9 +21,9 @@ import java.util.List;
 /** Saves the catalog and reads it back. Nothing is applied meanwhile, and readers need not wait. */
 final class Snapshots {
   private final Catalog catalog;
-  private final State state;
+  private final CatalogState state;
 
-  Snapshots(Catalog catalog, State state) {
+  Snapshots(Catalog catalog, CatalogState state) {
     this.catalog = catalog;
     this.state = state;
   }

@@ -33,7 +33,7 @@ final class Balancer {
 
   private final Office office;
   private final Attempt attempt;
-  private final Roster roster;
+  private final WriterRoster roster;
   private final IntFunction<Optional<Work>> searches;
   private final Deadline nextLook;
   private final Map<Integer, Building> building = new HashMap<>();
@@ -41,7 +41,8 @@ final class Balancer {
   private Optional<Long> deliveredAtNanos = Optional.empty();
 
   /** {@code searches} has nothing for a node that is down. */
-  Balancer(Office office, Attempt attempt, Roster roster, IntFunction<Optional<Work>> searches) {
+  Balancer(
+      Office office, Attempt attempt, WriterRoster roster, IntFunction<Optional<Work>> searches) {
     this.office = office;
     this.attempt = attempt;
     this.roster = roster;

@@ -29,7 +29,7 @@ final class Branch<R extends Reply> {
   private final Office office;
   private final Signal news;
   private final int group;
-  private final SortedMap<Long, Question<R>> open = new TreeMap<>();
+  private final SortedMap<Long, PollQuestion<R>> open = new TreeMap<>();
   private long nextId;
   private int failures;
   private @Nullable Trip trip;
@@ -41,13 +41,13 @@ final class Branch<R extends Reply> {
     this.nextId = office.scheduler.randomLong() >>> 2;
   }
 
-  void add(Question<R> question) {
+  void add(PollQuestion<R> question) {
     open.put(nextId++, question);
   }
 
   /** Gives up the questions that have waited so long. The fault may be in the relay's links. */
-  List<Question<R>> takeOlderThan(Duration age) {
-    List<Question<R>> old =
+  List<PollQuestion<R>> takeOlderThan(Duration age) {
+    List<PollQuestion<R>> old =
         open.values().stream().filter(it -> it.age().compareTo(age) > 0).toList();
     open.values().removeAll(old);
     return old;
@@ -73,7 +73,7 @@ final class Branch<R extends Reply> {
   }
 
   /** Takes in the relay's reply, and returns the questions that must now be asked directly. */
-  List<Question<R>> collect() {
+  List<PollQuestion<R>> collect() {
     Trip ended = trip;
     if (ended == null
         || (!ended.call().isDone()
@@ -94,10 +94,10 @@ final class Branch<R extends Reply> {
     }
   }
 
-  private List<Question<R>> takeIn(Trip ended, List<Reply.Answer> answers) {
-    List<Question<R>> unreached = new ArrayList<>();
+  private List<PollQuestion<R>> takeIn(Trip ended, List<Reply.Answer> answers) {
+    List<PollQuestion<R>> unreached = new ArrayList<>();
     for (Reply.Answer answer : answers) {
-      Question<R> question = open.remove(answer.question());
+      PollQuestion<R> question = open.remove(answer.question());
       if (question != null && answer.reply().length == 0) {
         office.relays.suspect(question.node);
         unreached.add(question);
@@ -112,8 +112,8 @@ final class Branch<R extends Reply> {
     return unreached;
   }
 
-  private List<Question<R>> giveUp() {
-    List<Question<R>> all = List.copyOf(open.values());
+  private List<PollQuestion<R>> giveUp() {
+    List<PollQuestion<R>> all = List.copyOf(open.values());
     open.clear();
     return all;
   }

@@ -83,7 +83,7 @@ final class Creations {
             .layout(wanted.name())
             .orElseThrow(() -> PermacodeException.unavailable("A node was drained just then."));
     if (made.spec().id() != wanted.id()) {
-      throw Names.taken(wanted.name());
+      throw NameChanges.taken(wanted.name());
     }
     witness.requireRecordOf(wanted.id());
   }

@@ -28,13 +28,13 @@ final class Poll<R extends Reply> implements AutoCloseable {
 
   private final Office office;
   private final Signal news;
-  private final Map<Integer, Question<R>> open = new TreeMap<>();
+  private final Map<Integer, PollQuestion<R>> open = new TreeMap<>();
   private final Map<Integer, Long> askedAtNanos = new TreeMap<>();
 
   /** By the first id of the group. */
   private final Map<Integer, Branch<R>> branches = new TreeMap<>();
 
-  private final List<Question<R>> toAskDirectly = new ArrayList<>();
+  private final List<PollQuestion<R>> toAskDirectly = new ArrayList<>();
 
   /** Raises {@code news} whenever there is something to collect. */
   Poll(Office office, Signal news) {
@@ -48,7 +48,7 @@ final class Poll<R extends Reply> implements AutoCloseable {
    */
   void ask(Topology topology, IntStream nodes, NodeRequest.Broadcast<R> request, Duration pause) {
     nodes.filter(node -> isDue(node, pause)).forEach(node -> begin(topology, node));
-    for (Question<R> question : toAskDirectly) {
+    for (PollQuestion<R> question : toAskDirectly) {
       Call<R> call = office.call(topology, question.node, request);
       question.askDirectly(call);
       news.raiseAfter(call.future());
@@ -64,7 +64,7 @@ final class Poll<R extends Reply> implements AutoCloseable {
   }
 
   private void begin(Topology topology, int node) {
-    Question<R> question = new Question<>(node);
+    PollQuestion<R> question = new PollQuestion<>(node);
     open.put(node, question);
     askedAtNanos.put(node, office.scheduler.nanoTime());
     if (office.relays.isAskedDirectly(topology, node)) {
@@ -81,7 +81,7 @@ final class Poll<R extends Reply> implements AutoCloseable {
 
   /** Whether the node has an open question, and has had less than this long to answer it. */
   boolean isAwaited(int node, Duration patience) {
-    Question<R> question = open.get(node);
+    PollQuestion<R> question = open.get(node);
     return question != null && question.age().compareTo(patience) < 0;
   }
 
@@ -94,8 +94,8 @@ final class Poll<R extends Reply> implements AutoCloseable {
       toAskDirectly.addAll(branch.collect());
       toAskDirectly.addAll(branch.takeOlderThan(patience.dividedBy(2)));
     }
-    for (Iterator<Question<R>> all = open.values().iterator(); all.hasNext(); ) {
-      Question<R> question = all.next();
+    for (Iterator<PollQuestion<R>> all = open.values().iterator(); all.hasNext(); ) {
+      PollQuestion<R> question = all.next();
       if (question.isDone() || (question.isDirect() && question.age().compareTo(patience) > 0)) {
         all.remove();
         end(question, listener);
@@ -103,7 +103,7 @@ final class Poll<R extends Reply> implements AutoCloseable {
     }
   }
 
-  private void end(Question<R> question, Listener<R> listener) {
+  private void end(PollQuestion<R> question, Listener<R> listener) {
     if (!question.reachedNode()) {
       office.relays.suspect(question.node);
     }
@@ -120,7 +120,7 @@ final class Poll<R extends Reply> implements AutoCloseable {
 
   /** Forgets every open question, so that a new one can be asked at once. */
   void reset() {
-    open.values().forEach(Question::cancel);
+    open.values().forEach(PollQuestion::cancel);
     branches.values().forEach(Branch::cancel);
     open.clear();
     branches.clear();

@@ -32,7 +32,7 @@ public final class Forwarder {
   private final Membership membership;
   private final Shared<ByteBuffer, Reply> answers;
   private final Shared<Watch, LoadState> watches;
-  private final Batches<Attempt, Report, LoadState> batches;
+  private final KeyedBatches<Attempt, Report, LoadState> batches;
 
   public Forwarder(Scheduler scheduler, Membership membership) {
     this.scheduler = scheduler;
@@ -40,7 +40,7 @@ public final class Forwarder {
     this.answers = new Shared<>(scheduler, FRESH_FOR);
     this.watches = new Shared<>(scheduler, Duration.ZERO);
     this.batches =
-        new Batches<>(
+        new KeyedBatches<>(
             scheduler,
             LINGER,
             reports -> membership.ask(new CatalogRequest.Reports(reports, false)));

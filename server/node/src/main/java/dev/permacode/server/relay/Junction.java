@@ -29,12 +29,12 @@ public final class Junction {
   private final Membership membership;
 
   /** By the writers' revision of the topology. */
-  private final Batches<Long, Bundle, IdentityHashMap<Stop, byte[]>> batches;
+  private final KeyedBatches<Long, Bundle, IdentityHashMap<Stop, byte[]>> batches;
 
   public Junction(Scheduler scheduler, Membership membership) {
     this.scheduler = scheduler;
     this.membership = membership;
-    this.batches = new Batches<>(scheduler, LINGER, this::send);
+    this.batches = new KeyedBatches<>(scheduler, LINGER, this::send);
   }
 
   public Reply.Blocks relay(long revision, Bundle bundle) {

@@ -25,7 +25,7 @@ final class GroupSearch {
 
   private final Holdings holdings;
   private final Candidates candidates;
-  private final Lookups.Proof proof;
+  private final ReplicaLookups.Proof proof;
   private final DictionarySpec spec;
   private final KeyedHash hash;
   private final Finder finder;
@@ -33,7 +33,7 @@ final class GroupSearch {
   private final Strings strings = new Strings();
   private final Strings keyBuffer = new Strings();
 
-  GroupSearch(Shards shards, KeyedHash hash, Candidates candidates, Lookups.Proof proof) {
+  GroupSearch(Shards shards, KeyedHash hash, Candidates candidates, ReplicaLookups.Proof proof) {
     this.holdings = shards.holdings;
     this.candidates = candidates;
     this.proof = proof;

@@ -137,7 +137,7 @@ final class Repair {
     // A shard that nobody can supply must not hold up those that are further along.
     while (!behind.isEmpty()) {
       Head from = Shards.earliest(behind);
-      History.Window window = shards.history.after(from, target, behind);
+      ShardHistory.Window window = shards.history.after(from, target, behind);
       if (fill(behind, window)) {
         return true;
       }
@@ -149,7 +149,7 @@ final class Repair {
     return false;
   }
 
-  private boolean fill(List<ShardHolding> behind, History.Window window) {
+  private boolean fill(List<ShardHolding> behind, ShardHistory.Window window) {
     List<RepairWriter.Gap> gaps =
         behind.stream()
             .flatMap(s -> s.gap(window.from(), window.steps(s.shard())).stream())

@@ -44,7 +44,7 @@ final class Shards {
   final Machine machine;
   final DictionarySpec spec;
   final Holdings holdings;
-  final History history;
+  final ShardHistory history;
   final BackupFeed backup;
 
   /** Raised when shards that were behind may have got further. */
@@ -83,7 +83,7 @@ final class Shards {
     this.following = new Permits(machine.scheduler(), 1);
     int[] placed = placed(layout, machine.membership().id());
     this.holdings = Holdings.open(machine.scheduler(), machine.cache(), spec, placed);
-    this.history = new History(machine, holdings);
+    this.history = new ShardHistory(machine, holdings);
     try {
       confirmWhatWasFound(placed);
     } catch (RuntimeException e) {
@@ -294,11 +294,11 @@ final class Shards {
     for (long reached = -1, start = 0; !shards.isEmpty(); ) {
       Head from = earliest(shards);
       start = from.version() == reached ? start : from.version();
-      long ahead = Math.max(History.FEW_VERSIONS, from.version() - start);
-      History.Window window =
+      long ahead = Math.max(ShardHistory.FEW_VERSIONS, from.version() - start);
+      ShardHistory.Window window =
           from.version() < version
               ? history.after(from, Math.min(version, from.version() + ahead), shards)
-              : new History.Window(from, from, Map.of());
+              : new ShardHistory.Window(from, from, Map.of());
       reached = window.to().version();
       noteConfirmed(reached);
       List<ShardHolding> walking = shards;

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledServerTest {
   @TempDir Path folder;
   private final ManualClock clock = new ManualClock();
-  private final Roster roster = new Roster(clock, 1, Strikes.NONE);
+  private final WriterRoster roster = new WriterRoster(clock, 1, Strikes.NONE);
 
   private Office office;
 

@@ -5,14 +5,14 @@ public final class DamagedRun extends RuntimeException {
 
   private static final long serialVersionUID = 1;
 
-  private final transient Run run;
+  private final transient IndexRun run;
 
-  DamagedRun(Run run, String message) {
+  DamagedRun(IndexRun run, String message) {
     super(message);
     this.run = run;
   }
 
-  public Run run() {
+  public IndexRun run() {
     return run;
   }
 }

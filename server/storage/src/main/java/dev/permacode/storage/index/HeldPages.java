@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * them again. Like the cache it vouches for no byte (R4). Not thread-safe.
  */
 public final class HeldPages {
-  private record Name(Run run, int number) {}
+  private record Name(IndexRun run, int number) {}
 
   private final Map<Name, byte[]> pages = new HashMap<>();
   private final long mostPages;
@@ -26,12 +26,12 @@ public final class HeldPages {
     return mostPages > 0;
   }
 
-  boolean has(Run run, int number, Run.Copy copy) {
+  boolean has(IndexRun run, int number, IndexRun.Copy copy) {
     return find(run, number, copy) != null;
   }
 
   /** Reads a page from here, or else from the cache, and checks it. */
-  void read(Run run, int number, Run.Copy copy, RunPage into) {
+  void read(IndexRun run, int number, IndexRun.Copy copy, RunPage into) {
     byte[] held = find(run, number, copy);
     if (held != null) {
       System.arraycopy(held, 0, into.bytes, 0, held.length);
@@ -39,7 +39,7 @@ public final class HeldPages {
       return;
     }
     into.read(run, number);
-    if (copy == Run.Copy.FIRST && pages.size() < mostPages && !run.staysInMemory(number)) {
+    if (copy == IndexRun.Copy.FIRST && pages.size() < mostPages && !run.staysInMemory(number)) {
       // Not a clone: a wrong bit in the first search's copy would then mislead both.
       byte[] own = new byte[RunPage.BYTES];
       run.read((long) number * RunPage.BYTES, own, 0, own.length);
@@ -47,7 +47,7 @@ public final class HeldPages {
     }
   }
 
-  private byte @Nullable [] find(Run run, int number, Run.Copy copy) {
-    return copy == Run.Copy.FIRST || pages.isEmpty() ? null : pages.get(new Name(run, number));
+  private byte @Nullable [] find(IndexRun run, int number, IndexRun.Copy copy) {
+    return copy == IndexRun.Copy.FIRST || pages.isEmpty() ? null : pages.get(new Name(run, number));
   }
 }

@@ -33,7 +33,7 @@ public final class IndexFile {
   }
 
   /** Opens a file, and returns its runs, of which there is at least one. */
-  public static List<Run> open(Cache cache, String name, DictionarySpec spec) {
+  public static List<IndexRun> open(Cache cache, String name, DictionarySpec spec) {
     if (!name.endsWith(ending(cache.disk().modified(name)))) {
       throw PermacodeException.damaged(name + " has changed since it was checked.");
     }
@@ -44,7 +44,7 @@ public final class IndexFile {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
       }
       return directory.entries().stream()
-          .map(entry -> new Run(entry.run(), file, entry.position()))
+          .map(entry -> new IndexRun(entry.run(), file, entry.position()))
           .toList();
     } catch (PermacodeException e) {
       file.close();
@@ -65,9 +65,9 @@ public final class IndexFile {
   }
 
   /** Reads the pages of some of its runs as a restart would: by its name, and from the disk. */
-  public void checkOnDisk(Cache cache, List<Run> runs, LongConsumer pace) {
+  public void checkOnDisk(Cache cache, List<IndexRun> runs, LongConsumer pace) {
     try (Disk.File stored = cache.disk().openUncached(name)) {
-      for (Run run : runs) {
+      for (IndexRun run : runs) {
         for (int first = 0; first < run.header.pages(); first += PAGES_PER_CHECK) {
           byte[] pages =
               new byte[Math.min(PAGES_PER_CHECK, run.header.pages() - first) * RunPage.BYTES];
@@ -86,7 +86,7 @@ public final class IndexFile {
     }
   }
 
-  private static void requireSound(Run run, int first, byte[] pages) {
+  private static void requireSound(IndexRun run, int first, byte[] pages) {
     for (int at = 0; at < pages.length; at += RunPage.BYTES) {
       byte[] page = Arrays.copyOfRange(pages, at, at + RunPage.BYTES);
       if (!RunPage.isSound(

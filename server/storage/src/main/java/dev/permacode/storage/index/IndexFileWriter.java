@@ -62,12 +62,12 @@ public final class IndexFileWriter implements RunOutput {
   }
 
   @Override
-  public Run endRun(StoredRun header) {
-    return new Run(header, file, flushed + buffered - Run.bytesOf(header));
+  public IndexRun endRun(StoredRun header) {
+    return new IndexRun(header, file, flushed + buffered - IndexRun.bytesOf(header));
   }
 
   @Override
-  public void finish(List<Run> kept) {
+  public void finish(List<IndexRun> kept) {
     if (kept.isEmpty()) {
       return;
     }

@@ -36,9 +36,9 @@ public final class MergeRule {
    *
    * @param searchedKeys how many the shard has been searched for since its last merge
    */
-  public static List<Run> choose(List<Run> runs, long searchedKeys) {
+  public static List<IndexRun> choose(List<IndexRun> runs, long searchedKeys) {
     for (int i = 0; i < runs.size() - 1; i++) {
-      List<Run> fitting = fitting(runs.subList(i, runs.size()));
+      List<IndexRun> fitting = fitting(runs.subList(i, runs.size()));
       if (fitting.size() > 1 && isDue(fitting, searchedKeys)) {
         return fitting;
       }
@@ -46,12 +46,12 @@ public final class MergeRule {
     return List.of();
   }
 
-  private static double ratioOf(Run run, boolean quiet) {
+  private static double ratioOf(IndexRun run, boolean quiet) {
     double spread = 1 + (Digests.mix(run.digest()) >>> 54) / 512.0;
     return spread * (run.count() < SMALL || run.count() >= LARGE ? 0.3 : quiet ? 8 : 2);
   }
 
-  private static List<Run> fitting(List<Run> runs) {
+  private static List<IndexRun> fitting(List<IndexRun> runs) {
     int end = 0;
     for (long entries = 0; end < Math.min(MOST_RUNS, runs.size()); end++) {
       entries += runs.get(end).count();
@@ -62,8 +62,8 @@ public final class MergeRule {
     return runs.subList(0, end);
   }
 
-  private static boolean isDue(List<Run> runs, long searchedKeys) {
-    long later = runs.stream().skip(1).mapToLong(Run::count).sum();
+  private static boolean isDue(List<IndexRun> runs, long searchedKeys) {
+    long later = runs.stream().skip(1).mapToLong(IndexRun::count).sum();
     boolean quiet = later / ENTRIES_PER_KEY > searchedKeys;
     return later + FEW_ENTRIES >= ratioOf(runs.getFirst(), quiet) * runs.getFirst().count();
   }

@@ -59,7 +59,7 @@ public final class Outline {
     }
   }
 
-  static Outline read(Run run) {
+  static Outline read(IndexRun run) {
     StoredRun header = run.header;
     byte[] bytes = new byte[header.outlineBytes()];
     int length = bytes.length - Integer.BYTES;
@@ -123,7 +123,7 @@ public final class Outline {
   }
 
   /** The last end of a stretch at or before a rank of the run, or else the run's start. */
-  public Boundary boundaryUpTo(Run run, long rank) {
+  public Boundary boundaryUpTo(IndexRun run, long rank) {
     int passed = stretchOf((int) (rank - firstRank));
     return new Boundary(
         firstRank + startOf(passed), passed == 0 ? run.parentDigest() : digests[passed - 1]);

@@ -17,7 +17,7 @@ public final class RunBuilder {
 
   private final RunOutput output;
   private final int shard;
-  private final List<Run> built = new ArrayList<>();
+  private final List<IndexRun> built = new ArrayList<>();
   private final Pairs entries = new Pairs();
   private Outline.Builder outline = new Outline.Builder();
   private @Nullable RunWriter streaming;
@@ -76,10 +76,10 @@ public final class RunBuilder {
     outline.add(count - segmentStart, shardDigest);
   }
 
-  /** Adds a whole segment, by its {@link Draft}. */
-  public void addSegment(Run draft, long shardDigest) {
+  /** Adds a whole segment, by its {@link DraftRun}. */
+  public void addSegment(IndexRun draft, long shardDigest) {
     endRun();
-    Run run = RunScan.adopt(draft, start, shardDigest, output);
+    IndexRun run = RunScan.adopt(draft, start, shardDigest, output);
     built.add(run);
     start = new Boundary(run.endRank(), run.digest());
   }
@@ -93,7 +93,7 @@ public final class RunBuilder {
             ? streaming
             : new RunWriter(output, segments == 1 ? Target.SAME_PLACE : Target.RANK, count, count);
     writer.drain(entries);
-    Run run = writer.finish(shard, start, outline, sum);
+    IndexRun run = writer.finish(shard, start, outline, sum);
     built.add(run);
     start = new Boundary(run.endRank(), run.digest());
     outline = new Outline.Builder();
@@ -103,7 +103,7 @@ public final class RunBuilder {
     sum = 0;
   }
 
-  public List<Run> finish() {
+  public List<IndexRun> finish() {
     endRun();
     return built;
   }

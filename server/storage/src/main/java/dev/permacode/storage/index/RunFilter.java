@@ -28,7 +28,7 @@ public final class RunFilter {
 
   /** What says where a fingerprint's bits are. The blocks' checksums cover it. */
   private record Shape(int blocks, int bitsSet) {
-    long salt(Run run) {
+    long salt(IndexRun run) {
       return Digests.fold(run.header.salt(), blocks, bitsSet);
     }
 
@@ -72,7 +72,7 @@ public final class RunFilter {
    * Reads the whole run, and gives it a filter in these pages if it gets to the end. Each entry
    * must pass the filter as the cache has it, and those that pass must make the run's sum (R4).
    */
-  public static void build(Run run, UnsavedPages pages, BooleanSupplier mayGoOn) {
+  public static void build(IndexRun run, UnsavedPages pages, BooleanSupplier mayGoOn) {
     int blocks = pages.count() * BLOCKS_IN_PAGE;
     long best = Math.round(Math.log(2) * blocks * BLOCK_BITS / run.count());
     Shape shape = new Shape(blocks, Math.clamp(best, 1, MOST_BITS_SET));
@@ -104,7 +104,7 @@ public final class RunFilter {
     run.setFilter(filter);
   }
 
-  private long sumOfPassing(Run run, Pairs entries) {
+  private long sumOfPassing(IndexRun run, Pairs entries) {
     int count = entries.count();
     addPassing(run, entries, 0, count);
     long sum = 0;
@@ -119,7 +119,7 @@ public final class RunFilter {
   }
 
   /** Adds again, at the list's end, those {@code from} to {@code to} that the run may have. */
-  public void addPassing(Run run, Pairs wanted, int from, int to) {
+  public void addPassing(IndexRun run, Pairs wanted, int from, int to) {
     // A copy, or a bit could flip in it after the checksum had passed.
     Shape shape = new Shape(blocks, bitsSet);
     long salt = shape.salt(run);

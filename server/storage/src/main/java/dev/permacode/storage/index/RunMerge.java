@@ -11,7 +11,7 @@ public final class RunMerge {
 
   private static final int ENTRIES_PER_SLICE = 1 << 12;
 
-  private record Input(Run run, RunScan scan, int firstPlace, int[] stretches) {}
+  private record Input(IndexRun run, RunScan scan, int firstPlace, int[] stretches) {}
 
   private final Outline.Builder outline = new Outline.Builder();
   private final Pairs slice = new Pairs();
@@ -30,13 +30,15 @@ public final class RunMerge {
    *     and more time for each hit
    * @param pace hears how many bytes it is about to go through, and may hold it back
    */
-  public static Run merge(List<Run> runs, boolean compact, RunOutput output, LongConsumer pace) {
+  public static IndexRun merge(
+      List<IndexRun> runs, boolean compact, RunOutput output, LongConsumer pace) {
     return runs.size() == 1
         ? RunScan.copy(runs.getFirst(), output, pace)
-        : new RunMerge(!compact && runs.stream().allMatch(Run::isExact)).write(runs, output, pace);
+        : new RunMerge(!compact && runs.stream().allMatch(IndexRun::isExact))
+            .write(runs, output, pace);
   }
 
-  private Run write(List<Run> runs, RunOutput output, LongConsumer pace) {
+  private IndexRun write(List<IndexRun> runs, RunOutput output, LongConsumer pace) {
     List<Input> inputs = runs.stream().map(this::open).toList();
     int stretches = Arrays.stream(inputs.getLast().stretches).max().orElseThrow() + 1;
     RunWriter writer =
@@ -45,7 +47,7 @@ public final class RunMerge {
             : new RunWriter(output, Target.STRETCH, count, stretches);
     // Fingerprints are evenly spread, so equal slices of their range are small enough to sort.
     int slices = count / ENTRIES_PER_SLICE + 1;
-    long sliceBytes = runs.stream().mapToLong(Run::bytes).sum() / slices;
+    long sliceBytes = runs.stream().mapToLong(IndexRun::bytes).sum() / slices;
     for (long done = 1; done <= slices; done++) {
       pace.accept(sliceBytes);
       long limit = done == slices ? RunScan.END : Pairs.of((done << Integer.SIZE) / slices, 0);
@@ -53,12 +55,12 @@ public final class RunMerge {
       writer.drain(slice);
     }
     inputs.forEach(input -> input.scan.requireSound());
-    Run first = runs.getFirst();
+    IndexRun first = runs.getFirst();
     Boundary start = new Boundary(first.firstRank(), first.parentDigest());
     return writer.finish(first.shard(), start, outline, sum);
   }
 
-  private Input open(Run run) {
+  private Input open(IndexRun run) {
     RunScan scan = new RunScan(run);
     Outline own = scan.outline;
     int[] stretches = new int[own.ends.length];

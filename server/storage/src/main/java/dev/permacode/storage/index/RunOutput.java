@@ -19,10 +19,10 @@ public interface RunOutput extends AutoCloseable {
   }
 
   /** The run that has just been written. It can't be read yet. */
-  Run endRun(StoredRun header);
+  IndexRun endRun(StoredRun header);
 
   /** Makes these of its runs usable, once each has been read back against its sum (R4). */
-  void finish(List<Run> kept);
+  void finish(List<IndexRun> kept);
 
   @Override
   void close();
@@ -41,14 +41,14 @@ public interface RunOutput extends AutoCloseable {
       }
 
       @Override
-      public Run endRun(StoredRun header) {
-        Run run = new Run(header, current.toByteArray());
+      public IndexRun endRun(StoredRun header) {
+        IndexRun run = new IndexRun(header, current.toByteArray());
         current.reset();
         return run;
       }
 
       @Override
-      public void finish(List<Run> kept) {
+      public void finish(List<IndexRun> kept) {
         kept.forEach(RunScan::check);
       }
 

@@ -49,13 +49,13 @@ final class RunPage {
   private boolean inPlace;
   boolean tagged;
 
-  void read(Run run, int number) {
+  void read(IndexRun run, int number) {
     run.read((long) number * BYTES, bytes, 0, BYTES);
     open(run, number);
   }
 
   /** Checks what has been put in {@link #bytes}. */
-  void open(Run run, int number) {
+  void open(IndexRun run, int number) {
     if (!isSound(bytes, CHECKSUM_AT, run.header.salt(), number)) {
       run.readAgain((long) number * BYTES, bytes, BYTES);
       if (!isSound(bytes, CHECKSUM_AT, run.header.salt(), number)) {

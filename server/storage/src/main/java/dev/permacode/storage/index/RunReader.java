@@ -19,7 +19,7 @@ public final class RunReader {
   /** Any bit or entry of a page is numbered in so many. */
   private static final int PLACE_BITS = 12;
 
-  private final Run.Copy copy;
+  private final IndexRun.Copy copy;
   private final HeldPages held;
   private final RunPage page = new RunPage();
 
@@ -34,17 +34,17 @@ public final class RunReader {
   /** For each key that may match: its place among the keys, its bucket's first entry and bit. */
   private final int[] suspects = new int[KEYS_AT_ONCE + 1];
 
-  public RunReader(Run.Copy copy) {
+  public RunReader(IndexRun.Copy copy) {
     this(copy, new HeldPages(0));
   }
 
-  public RunReader(Run.Copy copy, HeldPages held) {
+  public RunReader(IndexRun.Copy copy, HeldPages held) {
     this.held = held;
     this.copy = copy;
   }
 
   /** Adds the pages that {@link #probe} will read. */
-  public void want(Run run, Pairs wanted, int from, int to, Ranges ranges) {
+  public void want(IndexRun run, Pairs wanted, int from, int to, Ranges ranges) {
     long lowest = Pairs.first(wanted.get(from));
     long highest = Pairs.first(wanted.get(to - 1));
     Outline outline = run.outline(copy);
@@ -64,7 +64,7 @@ public final class RunReader {
   }
 
   /** Adds a pair of value and key for each entry that has one of the fingerprints. */
-  public void probe(Run run, Pairs wanted, int from, int to, Pairs matches) {
+  public void probe(IndexRun run, Pairs wanted, int from, int to, Pairs matches) {
     Outline outline = run.outline(copy);
     setLanes(run.header.lowBits());
     long[] keys = wanted.array();

@@ -17,7 +17,7 @@ public final class RunScan {
 
   final Outline outline;
 
-  private final Run run;
+  private final IndexRun run;
   private final RunPage page = new RunPage();
   private final byte[] ahead;
   private final long[] entries;
@@ -28,14 +28,14 @@ public final class RunScan {
   private long valueSum;
   private boolean sound = true;
 
-  RunScan(Run run) {
+  RunScan(IndexRun run) {
     this.run = run;
     this.outline = Outline.read(run);
     this.ahead = new byte[Math.min(PAGES_PER_READ, run.header.pages()) * RunPage.BYTES];
     this.entries = new long[RunPage.ROOM_BITS / run.header.lowBits() + RunPage.SPARE_ENTRIES];
   }
 
-  public static void check(Run run) {
+  public static void check(IndexRun run) {
     RunScan scan = new RunScan(run);
     while (scan.turnPage() && scan.sound) {
       scan.take(scan.page.count);
@@ -44,13 +44,15 @@ public final class RunScan {
   }
 
   /** Writes the run as it is. */
-  static Run copy(Run run, RunOutput output, LongConsumer pace) {
+  static IndexRun copy(IndexRun run, RunOutput output, LongConsumer pace) {
     output.writePadded(copyPages(run, output, pace).encode(run.header.salt()));
     return output.endRun(run.header);
   }
 
-  /** Writes a {@link Draft} as the run of its segment, now that this has a place in its shard. */
-  static Run adopt(Run draft, Outline.Boundary start, long digest, RunOutput output) {
+  /**
+   * Writes a {@link DraftRun} as the run of its segment, now that this has a place in its shard.
+   */
+  static IndexRun adopt(IndexRun draft, Outline.Boundary start, long digest, RunOutput output) {
     StoredRun its = draft.header;
     output.writePadded(copyPages(draft, output, _ -> {}).endingAt(digest).encode(its.salt()));
     long sum =
@@ -72,7 +74,7 @@ public final class RunScan {
             its.tagged()));
   }
 
-  private static Outline copyPages(Run run, RunOutput output, LongConsumer pace) {
+  private static Outline copyPages(IndexRun run, RunOutput output, LongConsumer pace) {
     RunScan scan = new RunScan(run);
     for (int number = 0; number < run.header.pages(); number++) {
       if (number % PAGES_PER_READ == 0) {

@@ -148,7 +148,7 @@ final class RunWriter {
   }
 
   /** {@code entrySum} is the sum of the entries' terms, from when they were made. */
-  Run finish(int shard, Boundary start, Outline.Builder tables, long entrySum) {
+  IndexRun finish(int shard, Boundary start, Outline.Builder tables, long entrySum) {
     writePage(RunPage.MAX_FINGERPRINT);
     Outline outline = tables.build(start.rank(), pageStarts.build().toArray());
     byte[] bytes = outline.encode(salt);

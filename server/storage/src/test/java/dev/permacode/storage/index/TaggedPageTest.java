@@ -17,13 +17,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TaggedPageTest {
   private final RunOutput output = RunOutput.onHeap(new InlineScheduler());
 
-  private Run build(long[] fingerprints, Boundary start) {
+  private IndexRun build(long[] fingerprints, Boundary start) {
     RunBuilder builder = new RunBuilder(output, 0, start);
     builder.beginSegment(fingerprints.length);
     builder.add(
         Arrays.stream(fingerprints).map(it -> it << 32).toArray(), 0, fingerprints.length, 1);
     builder.endSegment(start.digest() + 1);
-    List<Run> built = builder.finish();
+    List<IndexRun> built = builder.finish();
     output.finish(built);
     return built.getFirst();
   }
@@ -33,13 +33,13 @@ class TaggedPageTest {
   }
 
   /** Sorted pairs of a rank and the index of the distinct, rising fingerprint that it has. */
-  private static long[] probe(Run run, long[] fingerprints) {
+  private static long[] probe(IndexRun run, long[] fingerprints) {
     Pairs wanted = new Pairs();
     for (int i = 0; i < fingerprints.length; i++) {
       wanted.add(Pairs.of(fingerprints[i], i));
     }
     Pairs matches = new Pairs();
-    new RunReader(Run.Copy.FIRST).probe(run, wanted, 0, wanted.count(), matches);
+    new RunReader(IndexRun.Copy.FIRST).probe(run, wanted, 0, wanted.count(), matches);
     return Arrays.stream(matches.array(), 0, matches.count()).sorted().toArray();
   }
 
@@ -64,12 +64,14 @@ class TaggedPageTest {
             .sorted()
             .distinct()
             .toArray();
-    Run large = build(first, Boundary.START);
-    Run small = build(second, new Boundary(large.endRank(), large.digest()));
-    Run merged = RunMerge.merge(List.of(large, small), false, output, _ -> {});
+    IndexRun large = build(first, Boundary.START);
+    IndexRun small = build(second, new Boundary(large.endRank(), large.digest()));
+    IndexRun merged = RunMerge.merge(List.of(large, small), false, output, _ -> {});
     output.finish(List.of(merged));
 
-    assertThat(List.of(large, small, merged)).map(Run::isTagged).containsExactly(true, false, true);
+    assertThat(List.of(large, small, merged))
+        .map(IndexRun::isTagged)
+        .containsExactly(true, false, true);
     assertThat(probe(large, wanted)).isEqualTo(expected(first, wanted));
     assertThat(probe(merged, wanted)).isEqualTo(expected(both, wanted));
   }
@@ -79,13 +81,13 @@ class TaggedPageTest {
     long[] stored = draw(new Random(1), TaggedPage.LEAST_RUN + 1, 0xFFFF_FFFFL);
     long[] wanted = Arrays.stream(stored).limit(2 * TaggedPage.MOST_ENTRIES).distinct().toArray();
     long[] right = expected(stored, wanted);
-    Run sound = build(stored, Boundary.START);
-    byte[] bytes = Draft.encode(sound);
+    IndexRun sound = build(stored, Boundary.START);
+    byte[] bytes = DraftRun.encode(sound);
     int refusals = 0;
     for (int bit = 0; bit < 8 * RunPage.CHECKSUM_AT; bit += 3) {
       bytes[bit / 8] ^= (byte) (1 << (bit % 8));
       RunPage.seal(bytes, RunPage.CHECKSUM_AT, sound.header.salt(), 0);
-      Run wrong = new Run(sound.header, bytes);
+      IndexRun wrong = new IndexRun(sound.header, bytes);
       try {
         RunScan.check(wrong);
         assertThat(probe(wrong, wanted)).as("bit %d", bit).isEqualTo(right);

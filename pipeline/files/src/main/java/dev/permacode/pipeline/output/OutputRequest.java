@@ -1,0 +1,65 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.Revision;
+import java.util.Set;
+
+/**
+ * What a command line says about its output folder.
+ *
+ * @param foldersOfParts those below DIR that the job's parts have files for, if the command knows
+ */
+public record OutputRequest(
+    String command, Revision revision, Part part, Set<Option> options, Set<String> foldersOfParts) {
+  public enum Option {
+    /** The files need not outlast a power failure. */
+    NO_SYNC,
+    /** The revision is of this id's files alone, and other ids' stay. */
+    APPEND,
+    /** It may remove more than a restatement usually does, and other programs' files. */
+    OVERWRITE,
+    /** It may add an input whose bytes the folder has under another name. */
+    ALLOW_COPIES
+  }
+
+  public OutputRequest(String command, Revision revision, Part part, Set<Option> options) {
+    this(command, revision, part, options, Set.of());
+  }
+
+  public OutputRequest withFoldersOfParts(Set<String> folders) {
+    return new OutputRequest(command, revision, part, options, folders);
+  }
+
+  /** With no id, at the first revision. */
+  public static OutputRequest of(String command, Option... options) {
+    return new OutputRequest(command, new Revision("", 1), Part.WHOLE, Set.of(options));
+  }
+
+  boolean has(Option option) {
+    return options.contains(option);
+  }
+
+  /** Whether its files keep their names, and each run takes the next revision by itself. */
+  boolean sumsUp() {
+    return Job.sumsUp(command);
+  }
+
+  boolean forgets() {
+    return command.equals(Forgetting.COMMAND);
+  }
+
+  boolean addsRows() {
+    return !sumsUp() && !forgets();
+  }
+
+  /** Whether it replaces lower revisions in all folders below DIR. */
+  boolean restatesAll() {
+    return !has(Option.APPEND) && !sumsUp() && revision.number() > 1;
+  }
+
+  OutputRequest at(long number) {
+    return new OutputRequest(
+        command, new Revision(revision.id(), number), part, options, foldersOfParts);
+  }
+}

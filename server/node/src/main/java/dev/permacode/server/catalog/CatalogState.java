@@ -1,0 +1,74 @@
+package dev.permacode.server.catalog;
+
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Attempt;
+import dev.permacode.records.Closure;
+import dev.permacode.records.Hold;
+import dev.permacode.records.LastBackup;
+import dev.permacode.records.StoredPosition;
+import dev.permacode.records.StoredWorker;
+import dev.permacode.records.UnfinishedRestore;
+import dev.permacode.records.WitnessedVersion;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** All that the {@link Catalog} knows. Its monitor guards whatever is not volatile. */
+final class CatalogState {
+  final Supplier<Spool> newSpool;
+  final Map<Long, VersionLog> logs = new LinkedHashMap<>();
+  final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  final Map<Long, Closure> closures = new LinkedHashMap<>();
+  final Map<Long, Hold> holds = new LinkedHashMap<>();
+  final List<StoredWorker> workers = new ArrayList<>();
+  final Map<Long, UnfinishedRestore> restores = new LinkedHashMap<>();
+  final Map<Long, LastBackup> backups = new LinkedHashMap<>();
+  final Map<Long, WitnessedVersion> witnessed = new LinkedHashMap<>();
+  Spool spool;
+  long lastAttempt;
+  long[] formerClusters = {};
+  StoredPosition lastResumeAt = StoredPosition.UNKNOWN;
+  volatile boolean damaged;
+
+  /** Only just after the command that sealed the spellings. */
+  volatile boolean logQuotesValues;
+
+  volatile long witness;
+
+  volatile Topology topology =
+      new Topology(Envelope.ANY_CLUSTER, 0, List.of(), List.of(), FormatLevel.newest());
+
+  volatile @Nullable SealedReads archive;
+
+  CatalogState(Supplier<Spool> newSpool) {
+    this.newSpool = newSpool;
+    this.spool = newSpool.get();
+  }
+
+  VersionLog addLog(DictionarySpec spec, Rule rule) {
+    VersionLog log = new VersionLog(spec, rule, spool, () -> Objects.requireNonNull(archive));
+    logs.put(spec.id(), log);
+    return log;
+  }
+
+  VersionLog log(long dictionary) {
+    VersionLog log = logs.get(dictionary);
+    if (log == null) {
+      throw Topology.noSuchDictionary();
+    }
+    return log;
+  }
+
+  void closeAll(String evidence) {
+    logs.keySet().forEach(id -> closures.putIfAbsent(id, new Closure(id, evidence, 0)));
+  }
+}

@@ -1,0 +1,369 @@
+package dev.permacode.server.catalog;
+
+import dev.permacode.core.protocol.AlteredRule;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Dropped;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.RuleState;
+import dev.permacode.core.values.Rule;
+import dev.permacode.records.Attempt;
+import dev.permacode.records.Closure;
+import dev.permacode.records.Command;
+import dev.permacode.records.Hold;
+import dev.permacode.records.StoredAlteredRule;
+import dev.permacode.records.StoredWorker;
+import dev.permacode.records.UnfinishedRestore;
+import dev.permacode.records.VersionRecord;
+import dev.permacode.records.WitnessedVersion;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** What each command does to the catalog, under its monitor. */
+final class CommandEffects {
+  /**
+   * Takes counters past those of a lost history that nodes may still hold, unless that leapt too.
+   */
+  private static final long LEAP = 1L << 32;
+
+  private final Catalog catalog;
+  private final CatalogState state;
+
+  CommandEffects(Catalog catalog, CatalogState state) {
+    this.catalog = catalog;
+    this.state = state;
+  }
+
+  /** Each command looks its dictionary up before it changes anything. */
+  void apply(Command command) {
+    state.logQuotesValues = false;
+    switch (command) {
+      case Command.Found found -> state.topology = Topologies.found(state.topology, found);
+      case Command.Admit admit -> state.topology = Topologies.admit(state.topology, admit);
+      case Command.Drain drain -> state.topology = Topologies.drain(state.topology, drain.node());
+      case Command.ListWorker list -> list(list.worker());
+      case Command.UnlistWorker gone ->
+          state.workers.removeIf(worker -> worker.id().equals(gone.id()));
+      case Command.Create create -> create(create);
+      case Command.Rename rename -> state.topology = Topologies.rename(state.topology, rename);
+      case Command.Drop drop -> drop(drop);
+      case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.AddVersions add -> addVersions(add);
+      case Command.FinishRestore finish -> finishRestore(finish);
+      case Command.NoteBackup note -> state.backups.put(note.backup().dictionary(), note.backup());
+      case Command.Alter alter -> alter(alter);
+      case Command.SetRule set -> setRule(set);
+      case Command.Survey survey -> survey(survey);
+      case Command.Begin begin -> begin(begin);
+      case Command.Abort abort -> state.attempts.remove(abort.attempt());
+      case Command.Commit commit -> commit(commit);
+      case Command.Place place -> place(place);
+      case Command.Upgrade upgrade -> upgrade(upgrade.level());
+      case Command.Witness adopted -> state.witness = adopted.identity();
+      case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
+      case Command.Halt halt -> state.closeAll(halt.reason());
+      case Command.Close close ->
+          close.closures().stream().filter(it -> catalog.has(it.dictionary())).forEach(this::close);
+      case Command.RuleLost lost -> noteLostRule(lost);
+      case Command.ErasureLost lost ->
+          state.closures.computeIfPresent(
+              lost.dictionary(), (_, it) -> it.withLostErasure(lost.erasedMillis()));
+      case Command.Resume resume -> resume(resume);
+      case Command.HoldLoads held -> holdLoads(held.hold());
+      case Command.Erase erase -> erase(erase);
+    }
+  }
+
+  private void upgrade(int level) {
+    state.topology = Topologies.upgrade(state.topology, level);
+    if (level == 5) {
+      state.logs.values().forEach(log -> log.rules.upgrade(log.erasures.size()));
+      state.logQuotesValues = true;
+    }
+  }
+
+  private void create(Command.Create create) {
+    Layout layout = create.layout();
+    if (create.appliesTo(state.topology)
+        && catalog.layout(layout.spec().name()).isEmpty()
+        && !catalog.hasEverHad(layout.spec().id())) {
+      state.addLog(layout.spec(), create.rule());
+      state.topology = Topologies.add(state.topology, layout);
+    }
+  }
+
+  private void beginRestore(Command.BeginRestore begin) {
+    DictionarySpec spec = begin.create().layout().spec();
+    long id = spec.id();
+    if (!catalog.hasEverHad(id)
+        && state.topology.layouts().stream().noneMatch(it -> it.spec().origin() == spec.origin())) {
+      create(begin.create());
+      state.log(id).rules.restoreThrough(begin.rules(), begin.target().version());
+      state.log(id).rules.restored = Optional.of(StoredAlteredRule.of(catalog.alteredRule(id)));
+      state.restores.put(id, new UnfinishedRestore(id, begin.target()));
+      holdLoads(new Hold(id, LostHistory.RESTORED));
+    }
+  }
+
+  private void addVersions(Command.AddVersions add) {
+    VersionLog log = state.log(add.dictionary());
+    long target = catalog.restoreTarget(add.dictionary()).map(Head::version).orElse(0L);
+    for (VersionRecord record : add.records()) {
+      if (log.head().version() < target && record.parent().toHead().equals(log.head())) {
+        log.append(record);
+      }
+    }
+  }
+
+  private void finishRestore(Command.FinishRestore finish) {
+    long id = finish.dictionary();
+    if (catalog.restoreTarget(id).equals(Optional.of(catalog.head(id)))
+        && state.topology.layout(id).epoch() == finish.epoch()) {
+      state.log(id).rules.limitSurveyTo(state.log(id).count(catalog.head(id)));
+      state.restores.remove(id);
+    }
+  }
+
+  private void drop(Command.Drop drop) {
+    long id = drop.dictionary();
+    DictionarySpec spec = state.topology.layout(id).spec();
+    long highestLost =
+        Math.max(drop.highestLost(), catalog.closure(id).map(Closure::highestCode).orElse(0L));
+    long highest = Math.max(catalog.head(id).size(), highestLost);
+    state.topology =
+        Topologies.drop(
+            state.topology,
+            new Dropped(
+                id,
+                spec.origin(),
+                spec.name(),
+                highest,
+                state.closures.containsKey(id),
+                drop.keepsRules() ? newestRuleOf(id) : catalog.alteredRule(id),
+                drop.keepsRules() && catalog.restoredRule(id).isPresent()));
+    state.logs.remove(id);
+    state.closures.remove(id);
+    state.holds.remove(id);
+    state.witnessed.remove(id);
+    state.backups.remove(id);
+    state.restores.remove(id);
+    state.attempts.values().removeIf(open -> open.dictionary() == id);
+  }
+
+  /** An alter of a stopped dictionary does not make the rule that it has lost old. */
+  private AlteredRule newestRuleOf(long id) {
+    AlteredRule own = catalog.alteredRule(id);
+    return catalog
+        .lostRule(id)
+        .map(
+            lost ->
+                new AlteredRule(
+                    id,
+                    Math.max(lost.number(), own.number() + 1),
+                    lost.options(),
+                    Math.max(lost.erasedMillis(), own.erasedMillis())))
+        .orElse(own);
+  }
+
+  private void list(StoredWorker worker) {
+    state.workers.removeIf(worker::replaces);
+    state.workers.add(worker);
+  }
+
+  private void begin(Command.Begin begin) {
+    if (catalog.attempt(begin.dictionary(), begin.loadId()).isEmpty()
+        && catalog.mayOpen(begin.dictionary(), begin.loadId())
+        && catalog.committed(begin.dictionary(), begin.loadId()).isEmpty()) {
+      state.lastAttempt++;
+      state.attempts.put(
+          state.lastAttempt,
+          new Attempt(
+              state.lastAttempt,
+              begin.dictionary(),
+              begin.loadId(),
+              begin.parts(),
+              begin.credential()));
+    }
+  }
+
+  /** R1. A load id has at most one open attempt and none once committed, so it commits once. */
+  private void commit(Command.Commit commit) {
+    Attempt attempt = state.attempts.get(commit.attempt());
+    if (attempt == null || state.closures.containsKey(attempt.dictionary())) {
+      return;
+    }
+    VersionLog log = state.log(attempt.dictionary());
+    if (!log.head().equals(commit.parent())
+        || state.topology.layout(attempt.dictionary()).epoch() != commit.epoch()
+        || log.rules.now().rule().id() != commit.values().rule()) {
+      return;
+    }
+    Optional<Hold> hold = catalog.hold(attempt.dictionary());
+    Optional<Hold.Plan> plan = hold.flatMap(Hold::plan);
+    if (plan.stream().allMatch(it -> it.isMetBy(commit))) {
+      log.append(commit, attempt, plan);
+    }
+    // A plan has one try, so the importer hears that its strings were not as it meant them.
+    hold.ifPresent(it -> state.holds.put(it.dictionary(), new Hold(it.dictionary(), it.reason())));
+    state.attempts.remove(attempt.id());
+  }
+
+  private void erase(Command.Erase erase) {
+    long id = erase.dictionary();
+    if (catalog.knows(id, erase.at().toHead())
+        && !state.closures.containsKey(id)
+        && !(erase.sparesStrays() && state.log(id).rules.hasStraysSince(erase.at().version()))) {
+      state.log(id).erase(erase);
+    }
+  }
+
+  private void holdLoads(Hold hold) {
+    long id = hold.dictionary();
+    if (catalog.has(id)
+        && hold.plan().stream().allMatch(plan -> plan.parent().toHead().equals(catalog.head(id)))) {
+      state.holds.put(id, hold);
+      state
+          .attempts
+          .values()
+          .removeIf(open -> open.dictionary() == id && !catalog.mayOpen(id, open.loadId()));
+    }
+  }
+
+  private void noteWitnessed(WitnessedVersion seen) {
+    if (catalog.hasYetToNote(seen)) {
+      state.witnessed.put(seen.dictionary(), seen);
+    }
+  }
+
+  private void close(Closure closure) {
+    if (!catalog.lineage(closure.dictionary()).isResumedAfter(closure.highestCode())) {
+      state.closures.merge(
+          closure.dictionary(),
+          closure,
+          (old, now) ->
+              old.highestCode() > now.highestCode()
+                  ? old
+                  : now.withLostRule(old.lostRule()).withLostErasure(old.erasedMillis()));
+    }
+  }
+
+  private void noteLostRule(Command.RuleLost lost) {
+    long id = lost.rule().dictionary();
+    if (catalog.isNews(lost.rule().toAlteredRule())) {
+      Closure closure = catalog.closure(id).orElse(new Closure(id, lost.evidence(), 0));
+      state.closures.put(id, closure.withLostRule(Optional.of(lost.rule())));
+    }
+  }
+
+  private void resume(Command.Resume resume) {
+    VersionLog log = state.log(resume.dictionary());
+    Closure closure = state.closures.get(resume.dictionary());
+    boolean endsHold = resume.endsHold() && state.holds.containsKey(resume.dictionary());
+    if (closure == null
+        ? log.lineage().isResumedAfter(resume.after()) && !endsHold
+        : resume.unlessStopped() || resume.after() < closure.highestCode()) {
+      return;
+    } else if (catalog.lostRule(resume.dictionary()).isPresent() && !resume.oldRule()) {
+      return;
+    }
+    if (endsHold) {
+      state.holds.remove(resume.dictionary());
+      log.rules.restored = Optional.empty();
+    }
+    if (resume.rulesElsewhere() > 0) {
+      log.rules.outnumber(resume.rulesElsewhere());
+    }
+    Optional.ofNullable(state.closures.remove(resume.dictionary()))
+        .flatMap(Closure::lostRule)
+        .ifPresent(lost -> log.rules.outnumber(lost.number()));
+    if (resume.oldRule() && log.rules.restored.isPresent() && catalog.mayUseFormat(5)) {
+      // Its hold stays, but the other rules are given up, so the same word again is no new one.
+      log.rules.outnumber(resume.rulesElsewhere());
+      log.rules.restored =
+          Optional.of(StoredAlteredRule.of(catalog.alteredRule(resume.dictionary())));
+    }
+    log.append(resume);
+    // Their candidates may have been checked against lost versions (R6).
+    state.attempts.values().removeIf(attempt -> attempt.dictionary() == resume.dictionary());
+    state.lastAttempt += LEAP;
+    state.lastResumeAt = resume.at();
+    state.topology = state.topology.withRevision(state.topology.revision() + LEAP);
+  }
+
+  private void place(Command.Place place) {
+    long id = place.layout().spec().id();
+    Layout current = state.topology.layout(id);
+    boolean sameHolders = Arrays.equals(current.holders(), place.layout().holders());
+    if (state.topology.revision() == place.revision()
+        && (sameHolders || state.log(id).head().equals(place.proved()))) {
+      state.topology = Topologies.replace(state.topology, place.layout());
+    }
+  }
+
+  private void alter(Command.Alter alter) {
+    if (state.log(alter.dictionary()).head().equals(alter.checked().toHead())) {
+      state.attempts.values().removeIf(open -> open.dictionary() == alter.dictionary());
+      state.log(alter.dictionary()).rules.start(alter.kind().toRule());
+      // The kind was part of the layout, and a later Place names the revision that this made.
+      state.topology = state.topology.withRevision(state.topology.revision() + 1);
+    }
+  }
+
+  private void setRule(Command.SetRule set) {
+    VersionLog log = state.log(set.dictionary());
+    RuleState old = log.rules.now();
+    if (old.revision() == set.revision()
+        && set.checked().stream().allMatch(checked -> log.head().equals(checked.toHead()))) {
+      log.rules.alter(
+          log.head().version(),
+          set.rule().toRule(),
+          set.next(),
+          set.numbered(),
+          catalog.mayUseFormat(5));
+      if (old.rule().id() != set.rule().id()) {
+        state.attempts.values().removeIf(open -> open.dictionary() == set.dictionary());
+      }
+      set.ifHeld().ifPresent(stamp -> takeRuleToReaders(set.dictionary(), stamp));
+    }
+  }
+
+  /** Readers go by a version's own rule. A stopped dictionary gets its version from the resume. */
+  private void takeRuleToReaders(long id, Command.SetRule.Stamp stamp) {
+    VersionLog log = state.log(id);
+    Rule rule = log.rules.now().rule();
+    if (state.holds.containsKey(id)
+        && !state.closures.containsKey(id)
+        && !catalog.isRestoring(id)
+        && !log.rules.at(log.head().version()).rule().readsLike(rule)) {
+      Command.Commit empty =
+          new Command.Commit(
+                  0,
+                  log.head(),
+                  0,
+                  new long[0],
+                  rule.id(),
+                  new int[0],
+                  new int[0],
+                  new long[0],
+                  stamp.era())
+              .with(
+                  new Command.Commit.Values(
+                      rule.id(), false, List.of(), log.rules.mostlyKnownLoads))
+              .at(Instant.ofEpochMilli(stamp.timeMillis()));
+      log.append(
+          empty,
+          new Attempt(0, id, "alter-%016x".formatted(rule.id()), 0, stamp.credential()),
+          Optional.empty());
+    }
+  }
+
+  private void survey(Command.Survey survey) {
+    Head version = survey.version().toHead();
+    if (catalog.knows(survey.dictionary(), version)) {
+      VersionLog log = state.log(survey.dictionary());
+      log.rules.survey(survey.from(), log.count(version), survey.spellings());
+    }
+  }
+}

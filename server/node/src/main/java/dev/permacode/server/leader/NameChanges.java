@@ -1,0 +1,81 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.records.Command;
+import dev.permacode.server.catalog.Catalog;
+
+/** Renames and drops dictionaries. A request that has had its effect may come again. */
+final class NameChanges {
+  private final Office office;
+  private final Catalog catalog;
+  private final Pulses pulses;
+  private final WitnessKeeper witness;
+
+  NameChanges(Office office, Pulses pulses, WitnessKeeper witness) {
+    this.office = office;
+    this.catalog = office.catalog;
+    this.pulses = pulses;
+    this.witness = witness;
+  }
+
+  boolean isNamed(long dictionary, String name) {
+    return catalog.layout(name).filter(it -> it.spec().id() == dictionary).isPresent();
+  }
+
+  void rename(CatalogRequest.Rename request) {
+    long id = request.dictionary();
+    awaitCurrentCatalog();
+    DictionarySpec spec = catalog.topology().layout(id).spec();
+    if (spec.formerNames().size() == request.renames()) {
+      witness.refuseNameOfALostOne(request.name(), spec.origin());
+      office.propose(new Command.Rename(id, request.renames(), request.name()));
+      pulses.hurry();
+    }
+    if (isNamed(id, request.name())) {
+      witness.requireRecordOf(id);
+    } else if (catalog.topology().layout(id).spec().formerNames().size() == request.renames()) {
+      throw taken(request.name());
+    } else {
+      throw new PermacodeException(
+          Kind.OUTCOME_UNKNOWN,
+          "Someone else has renamed the dictionary meanwhile. See 'permacode list'.");
+    }
+  }
+
+  static PermacodeException taken(String name) {
+    return new PermacodeException(Kind.EXISTS, "A dictionary named '" + name + "' exists already.");
+  }
+
+  void drop(CatalogRequest.Drop request) {
+    long id = request.dictionary();
+    office.barrier();
+    // Nobody has used an unfinished restore, and it can't take the word on a missing witness.
+    boolean isUnused = catalog.isRestoring(id);
+    if (!isUnused || !witness.checkIfMissing()) {
+      awaitCurrentCatalog();
+    }
+    if (catalog.has(id) || !catalog.hasEverHad(id)) {
+      catalog.requireNamed(id, request.name());
+      // A cluster that can't yet keep a lost rule refuses the command.
+      boolean keepsRules = catalog.mayUseFormat(5) || catalog.lostRule(id).isPresent();
+      office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), keepsRules));
+      pulses.hurry();
+    }
+    if (!isUnused
+        && catalog.topology().dropped().stream()
+            .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
+      witness.requireRecordOfDrops();
+    }
+  }
+
+  /** In a restored catalog the name may be another dictionary's, and then that is stopped. */
+  private void awaitCurrentCatalog() {
+    office.barrier();
+    if (witness.checkIfMissing() && catalog.isAnyOpen()) {
+      throw witness.whyLoadsWait();
+    }
+  }
+}

@@ -188,7 +188,7 @@ class SecurityTest {
         browser.getOutputStream().write(request.getBytes(US_ASCII));
         assertThat(browser.getInputStream().readAllBytes())
             .asString(US_ASCII)
-            .isEqualTo("PRMCODE\4");
+            .isEqualTo("PRMCODE\5");
       }
       cluster.start("--tls").failed(1, "running without TLS");
 

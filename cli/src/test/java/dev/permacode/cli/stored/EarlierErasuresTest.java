@@ -16,34 +16,29 @@ import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
-/** What was erased at format level 4 stays so after the upgrade. */
+/** What 0.5.0 erased stays so after the upgrade. */
 final class EarlierErasuresTest extends StoredClusterBench {
   private static final String NAME = "Kunigunde_Oberholzer";
   private static final String FIRST_MANIFEST = "00000001.manifest";
 
-  /** Leaves the backups "before" and "after". */
-  private Cli eraseAtLevelFour(TestCluster cluster) throws Exception {
-    StoredCluster stored = StoredCluster.ofFormat("4-0.5.0");
+  /**
+   * Starts a cluster in which 0.5.0 loaded "user_1" and the name with a 7 into "d", made the backup
+   * "before", erased the name, and made the backup "after".
+   */
+  private Cli upgradeAfterAnErasure(TestCluster cluster) throws Exception {
+    StoredCluster stored = new StoredCluster(StoredCluster.ALL.resolveSibling("erased-by-0.5.0"));
     copyToFreePorts(stored, cluster);
     StoredCluster.copy(stored.outputs(), folder, ".*");
     start(stored, cluster);
-    Cli cli = cliOf(cluster);
-    Files.write(folder.resolve("all.txt"), List.of("user_1", NAME + 7));
-    Files.write(folder.resolve("gone.txt"), List.of(NAME + 7));
-    cli.run("create", "d", "--shards", 1).succeeded();
-    cli.run("load", "d", "all.txt").succeeded();
-    cli.run("backup", "d", "--to", "before").succeeded();
-    cli.run("erase", "d", "gone.txt", "--confirm", "d").succeeded();
-    cli.run("backup", "d", "--to", "after").succeeded();
-    return cli;
+    return cliOf(cluster);
   }
 
   @Test
-  void anotherClusterKnowsOfThemAsSoonAsTheUpgradeReturns() throws Exception {
+  void anotherClusterKnowsOfThemAsSoonAsTheClusterHasStarted() throws Exception {
     Path witness = Files.createDirectory(folder.resolve("witness"));
     try (TestCluster other = TestCluster.of(1, "--witness", witness);
         TestCluster cluster = new TestCluster()) {
-      eraseAtLevelFour(cluster).run("upgrade").succeeded();
+      upgradeAfterAnErasure(cluster);
       cluster.signal("KILL", 0, 1, 2);
 
       Cli cli = cliOf(other);
@@ -53,14 +48,9 @@ final class EarlierErasuresTest extends StoredClusterBench {
   }
 
   @Test
-  void theUpgradeNeedsNoWitnessAndOldBackupsAreJudgedAndRewritten() throws Exception {
+  void oldBackupsAreJudgedAndRewritten() throws Exception {
     try (TestCluster cluster = new TestCluster()) {
-      Cli cli = eraseAtLevelFour(cluster);
-      Files.move(folder.resolve("witness"), folder.resolve("away"));
-      Files.createFile(folder.resolve("witness"));
-      cli.run("upgrade").succeeded();
-      Files.delete(folder.resolve("witness"));
-      Files.move(folder.resolve("away"), folder.resolve("witness"));
+      Cli cli = upgradeAfterAnErasure(cluster);
 
       StoredCluster.copy(folder.resolve("after"), folder.resolve("rewritten"), ".*");
       assertThat(filesWithTheName("rewritten")).isNotEmpty();

@@ -98,8 +98,8 @@ final class NewerFormatTest {
         Cli.Running node = Cli.in(folder).start(node(port))) {
       seed.setSoTimeout((int) Duration.ofMinutes(3).toMillis());
       try (Socket call = seed.accept()) {
-        call.getOutputStream().write("PRMCODE\3".getBytes(StandardCharsets.US_ASCII));
-        node.await().failed(1, ":" + (port + 2), "0.4.0", "Stop every node");
+        call.getOutputStream().write("PRMCODE\4".getBytes(StandardCharsets.US_ASCII));
+        node.await().failed(1, ":" + (port + 2), "0.6.0", "Stop every node");
       }
     }
     assertThat(contents()).isEqualTo(before);

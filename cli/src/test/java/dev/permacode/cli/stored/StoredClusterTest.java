@@ -114,7 +114,7 @@ final class StoredClusterTest extends StoredClusterBench {
       startAndKillWhen(cluster, () -> data.list((_, name) -> name.contains(".index")).length > 0);
       start(stored, cluster);
       try (Permacode client = Permacode.connect(cluster.address())) {
-        assertThat(client.upgrade()).isEqualTo(FormatLevel.newest());
+        assertThat(client.status().formatLevel()).isEqualTo(FormatLevel.newest());
         for (Answers answers : stored.answers()) {
           Dictionary dictionary = client.dictionary(answers.name());
           assertVersions(stored, dictionary, answers);
@@ -223,10 +223,9 @@ final class StoredClusterTest extends StoredClusterBench {
       assertThat(
               Frame.decode(WitnessEntry.class, Files.readAllBytes(entry), "entry").dictionaries())
           .hasSize(9);
+      assertThat(hasAPrefixInPlainText(cluster)).isEqualTo(stored.format() == 4);
       start(stored, cluster);
       Cli cli = cliOf(cluster);
-      assertThat(hasAPrefixInPlainText(cluster)).isEqualTo(stored.format() == 4);
-      assertThat(cli.run("upgrade").succeeded().out()).contains("level " + FormatLevel.newest());
       Cli.waitUntil(() -> !hasAPrefixInPlainText(cluster));
       cluster.stop().succeeded();
       cluster.start().succeeded();

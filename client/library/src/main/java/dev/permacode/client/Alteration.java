@@ -38,14 +38,7 @@ final class Alteration {
         changed.kind() == old.rule().kind()
             ? changed.withForms(old.rule().forms(), old.rule().strays())
             : changed;
-    boolean locksStrays =
-        shardMap
-                .context
-                .ask(new CatalogRequest.Describe("", Long.MAX_VALUE, shardMap.spec.id()))
-                .level()
-            >= 5;
-    boolean lacksLocks =
-        locksStrays && old.rule().strays().length > 0 && old.rule().lockedStrays().isEmpty();
+    boolean lacksLocks = old.rule().strays().length > 0 && old.rule().lockedStrays().isEmpty();
     Rule rule = wanted.isSetLike(old.rule()) && !lacksLocks ? old.rule() : wanted.withId(next);
     boolean audits = rule.kind() != old.rule().kind() && rule.kind() != ValueKind.BYTES;
     // The audit can't read erased ids, but their loads have recorded how they were spelled.
@@ -70,9 +63,7 @@ final class Alteration {
       if (audit.endOfErased() > 0 && !findsErased) {
         throw CatalogRequest.Alter.wouldMissErasedIds(shardMap.spec.name(), rule.kind());
       }
-      if (locksStrays) {
-        fitted = withLockedStrays(fitted, now);
-      }
+      fitted = withLockedStrays(fitted, now);
       now =
           opened.ask(
               new CatalogRequest.Alter(shardMap.spec.id(), checked, fitted, old.revision(), next));

@@ -263,17 +263,11 @@ final class BackupFolder {
             .formatted(folder.resolve(name)));
   }
 
-  /**
-   * Moves its versions to files of their own, if they fill more than one. Until the cluster is
-   * upgraded it can go back to a release that reads no such files, so then only if that could not
-   * read the manifest either.
-   */
-  BackupManifest pageVersions(int run, BackupManifest whole, int level, LongSupplier random) {
+  /** Moves a manifest's versions to files of their own, if they fill more than one. */
+  BackupManifest pageVersions(int run, BackupManifest whole, LongSupplier random) {
     List<List<VersionRecord>> pages =
         ListPieces.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
-    boolean fitsFormatFour =
-        whole.versions().size() <= 1 << 20 && pages.size() <= (1 << 30) / PAGE_BYTES;
-    if (pages.size() <= 1 || (level < 5 && fitsFormatFour)) {
+    if (pages.size() <= 1) {
       return whole;
     }
     List<String> files = new ArrayList<>();

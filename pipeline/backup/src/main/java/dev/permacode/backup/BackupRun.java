@@ -102,9 +102,7 @@ public final class BackupRun {
 
   /** Format 4 left prefixes and domains in its manifests. */
   private boolean mayQuoteErasedValues(BackupManifest last) {
-    // The level is asked after this run's rules, which may already be those of format 5.
-    if (!mayBeOfFormatFour(last)
-        || context.ask(new CatalogRequest.Describe("", Long.MAX_VALUE, spec.id())).level() < 5) {
+    if (!mayBeOfFormatFour(last)) {
       return false;
     }
     BackupManifest first = folder.manifest(last.firstRun());
@@ -195,10 +193,7 @@ public final class BackupRun {
             parts,
             partsDigest,
             last.map(BackupManifest::firstRun).orElse(run));
-    folder.addManifest(
-        run,
-        folder.pageVersions(
-            run, manifest, shardMap.topology().level(), context.scheduler()::randomLong));
+    folder.addManifest(run, folder.pageVersions(run, manifest, context.scheduler()::randomLong));
   }
 
   /** Takes each shard's digest from its parent's to its own. */

@@ -200,8 +200,7 @@ public final class LocalCarrier implements Carrier {
 
     void add(int shard, byte[] block) {
       int count = PackedBlock.countOf(block);
-      // Until it is upgraded, the cluster can go back to a release that knows no keys.
-      String key = shardMap.topology().level() < 5 ? "" : BlockKeys.next(context.scheduler());
+      String key = BlockKeys.next(context.scheduler());
       copied.accept(count);
       add(
           new BackupManifest.Block(

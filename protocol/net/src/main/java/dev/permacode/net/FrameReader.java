@@ -104,7 +104,7 @@ final class FrameReader {
     return earlier
         ? new PermacodeException(
             Kind.TOO_OLD,
-            "It runs Permacode 0.4.0 or earlier, which can't talk to this release. Stop every node, and then start them all on this release.")
+            "It runs Permacode 0.6.0 or earlier, which can't talk to this release. Stop every node, and then start them all on this release.")
         : new PermacodeException(
             Kind.TOO_NEW,
             "It runs a later release of Permacode, which can't talk to this one. Use a later release.");

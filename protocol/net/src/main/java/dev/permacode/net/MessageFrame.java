@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  */
 record MessageFrame(Header header, List<byte[]> parts) {
   /** The version rises only if releases can't overlap. Messages change by their tags. */
-  static final byte[] PREAMBLE = {'P', 'R', 'M', 'C', 'O', 'D', 'E', 4};
+  static final byte[] PREAMBLE = {'P', 'R', 'M', 'C', 'O', 'D', 'E', 5};
 
   static final byte[] EMPTY = {};
 

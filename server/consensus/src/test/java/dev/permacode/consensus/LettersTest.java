@@ -19,6 +19,6 @@ class LettersTest {
   /** The log doesn't know the cluster's format level, so nothing would hold such a part back. */
   @Test
   void noneNeedsAHigherLevel() {
-    assertThat(LETTERS.parts()).noneMatch(part -> part.since() > FormatLevel.OLDEST);
+    assertThat(LETTERS.parts()).noneMatch(part -> part.since() > FormatLevel.LAST_FULL_STOP);
   }
 }

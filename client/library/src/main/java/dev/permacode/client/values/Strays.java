@@ -38,7 +38,7 @@ final class Strays {
       if (rule.lockedStrays().isEmpty()) {
         throw PermacodeException.denied(
             failure.getMessage()
-                + " The dictionary finds a few of its ids only by decoding. To end that for later versions, an admin can run 'permacode upgrade' and repeat its 'alter --as'.");
+                + " The dictionary finds a few of its ids only by decoding. To end that for later versions, an admin can repeat its 'alter --as'.");
       }
       locked = new LockedIds(rule.lockedStrays());
       mayBeRaw = rule.kind() == ValueKind.UUID && locked.hasTextOfLength(Uuids.BYTES);

@@ -77,8 +77,9 @@ final class CommandEffects {
   }
 
   private void upgrade(int level) {
+    boolean leavesFormatFour = !catalog.isAtLevel(5) && level >= 5;
     state.topology = Topologies.upgrade(state.topology, level);
-    if (level == 5) {
+    if (leavesFormatFour) {
       state.logs.values().forEach(log -> log.rules.upgrade(log.erasures.size()));
       state.logQuotesValues = true;
     }
@@ -278,7 +279,7 @@ final class CommandEffects {
     Optional.ofNullable(state.closures.remove(resume.dictionary()))
         .flatMap(Closure::lostRule)
         .ifPresent(lost -> log.rules.outnumber(lost.number()));
-    if (resume.oldRule() && log.rules.restored.isPresent() && catalog.mayUseFormat(5)) {
+    if (resume.oldRule() && log.rules.restored.isPresent() && catalog.isAtLevel(5)) {
       // Its hold stays, but the other rules are given up, so the same word again is no new one.
       log.rules.outnumber(resume.rulesElsewhere());
       log.rules.restored =
@@ -321,7 +322,7 @@ final class CommandEffects {
           set.rule().toRule(),
           set.next(),
           set.numbered(),
-          catalog.mayUseFormat(5));
+          catalog.isAtLevel(5));
       if (old.rule().id() != set.rule().id()) {
         state.attempts.values().removeIf(open -> open.dictionary() == set.dictionary());
       }

@@ -15,7 +15,6 @@ import dev.permacode.server.catalog.ErasedIds;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 
 /**
  * What a load must meet to commit on top of one head. It holds for as long as that is the head and
@@ -108,8 +107,7 @@ record Conditions(
     return mostlyKnownLoads + (2 * tally.known() > tally.lookedUp() ? 1 : 0);
   }
 
-  /** {@code toStore} is {@link Catalog#toStore}. */
-  Command.Commit.Values forRecord(long added, UnaryOperator<Spellings> toStore) {
+  Command.Commit.Values forRecord(long added) {
     long before = lineage.count(spec);
     Spellings all = state.spellings().plus(tally.spellings());
     if (tally.isScanned() && state.spellings().scanned() >= before) {
@@ -118,7 +116,7 @@ record Conditions(
     return new Command.Commit.Values(
         state.rule().id(),
         tally.spelled(),
-        StoredSpelling.of(toStore.apply(all).beyond(state.spellings())),
+        StoredSpelling.of(all.sealed().beyond(state.spellings())),
         mostlyKnownLoadsAfter(added));
   }
 }

@@ -59,9 +59,7 @@ final class NameChanges {
     }
     if (catalog.has(id) || !catalog.hasEverHad(id)) {
       catalog.requireNamed(id, request.name());
-      // A cluster that can't yet keep a lost rule refuses the command.
-      boolean keepsRules = catalog.mayUseFormat(5) || catalog.lostRule(id).isPresent();
-      office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), keepsRules));
+      office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), true));
       pulses.hurry();
     }
     if (!isUnused

@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.values.Spellings;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.records.Frame;
@@ -77,10 +78,8 @@ final class Restores {
     return new Command.BeginRestore(
         new Command.Create(layout),
         StoredHead.of(request.target()),
-        (catalog.mayUseFormat(5)
-                ? LostErasures.rulesToRestore(request, rules, newestErasure)
-                : rules)
-            .withSpellings(catalog::toStore));
+        LostErasures.rulesToRestore(request, rules, newestErasure)
+            .withSpellings(Spellings::sealed));
   }
 
   Reply.Restoring proceed(CatalogRequest.ContinueRestore request) {

@@ -138,7 +138,7 @@ final class Resumptions {
               witnessed.stream()
                   .mapToLong(AlteredRule::number)
                   .reduce(elsewhere.ruleNumber(), Math::max),
-              endsHold && catalog.mayUseFormat(5)));
+              endsHold));
       pulses.hurry();
       awaitNodes(dictionary);
     }

@@ -84,7 +84,7 @@ final class Sightings {
 
   /** Notes one that a stopped dictionary lacks, since whoever told of it may go away. */
   void hearErasure(long dictionary, long millis) {
-    if (catalog.mayUseFormat(5) && catalog.isNewsOfAnErasure(dictionary, millis)) {
+    if (catalog.isNewsOfAnErasure(dictionary, millis)) {
       office.propose(new Command.ErasureLost(dictionary, millis));
     }
   }

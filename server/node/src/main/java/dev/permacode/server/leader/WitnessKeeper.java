@@ -148,7 +148,7 @@ final class WitnessKeeper {
             .map(it -> new WitnessedVersion(it.dictionary(), it.head().version()))
             .filter(catalog::hasYetToNote)
             .toList();
-    if (!newer.isEmpty() && catalog.mayUseFormat(5)) {
+    if (!newer.isEmpty()) {
       office.propose(new Command.NoteWitnessed(newer));
     }
   }
@@ -322,14 +322,6 @@ final class WitnessKeeper {
   void requireRecordOf(long dictionary) {
     List<Reached> now = List.of(standing.of(dictionary));
     require(() -> standing.reach(records.orElse(Map.of()), now));
-  }
-
-  /** The same for every dictionary. A witness that is in trouble is told once it is back. */
-  void requireRecordOfAllUnlessDown() {
-    List<Reached> now = standing.ofAll();
-    require(
-        () ->
-            standing.reach(records.orElse(Map.of()), now) || hangs() || !last.trouble().isEmpty());
   }
 
   /** Returns once no drop of a dictionary that was open can be lost unnoticed. */

@@ -117,10 +117,7 @@ final class WitnessRound {
       isWriting = true;
       String own =
           files.add(
-              cluster,
-              origin,
-              office.scheduler.randomLong(),
-              catalog.mayUseFormat(5) ? lateWrites.stamp(entry, before) : entry);
+              cluster, origin, office.scheduler.randomLong(), lateWrites.stamp(entry, before));
       isWriting = false;
       Set<String> expected = before.namesWithKin();
       expected.add(own);

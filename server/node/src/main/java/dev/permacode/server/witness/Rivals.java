@@ -149,9 +149,7 @@ public final class Rivals {
   }
 
   public Reached withItsTurn(Reached record) {
-    return catalog.mayUseFormat(5)
-        ? record.withTurn(turnOf(record.dictionary(), record.origin(), record.resumptions()))
-        : record;
+    return record.withTurn(turnOf(record.dictionary(), record.origin(), record.resumptions()));
   }
 
   /** A resume comes after those that the witness has when it is first written there. */

@@ -64,9 +64,9 @@ public final class Standing {
         layout.spec().origin(),
         layout.spec().formerNames().size(),
         false,
-        catalog.mayUseFormat(5) && catalog.hold(id).isPresent(),
-        catalog.mayUseFormat(5) && catalog.restoredRule(id).isPresent(),
-        catalog.mayUseFormat(5) ? catalog.lastErasure(id) : 0,
+        catalog.hold(id).isPresent(),
+        catalog.restoredRule(id).isPresent(),
+        catalog.lastErasure(id),
         catalog.alteredRule(id).erasedMillis(),
         0);
   }

@@ -1,0 +1,2 @@
+/** An example of a Flink job that gives a stream's ids their codes. Start at {@link EncodeIds}. */
+package dev.permacode.flink;

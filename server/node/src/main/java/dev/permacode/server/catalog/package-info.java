@@ -1,0 +1,6 @@
+/**
+ * The replicated state: members, placement, open attempts and version records. Every voter applies
+ * the same commands in the same order, so {@link CommandEffects} may depend on nothing but the
+ * command and the {@link CatalogState}. Start at {@link Catalog}.
+ */
+package dev.permacode.server.catalog;

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A column that is not in its file, but in the name of a folder above, such as {@code day=mon}. */
 public final class Partition implements Input {
-  private static final String HIVES_NULL = "__HIVE_DEFAULT_PARTITION__";
+  /** Hive's name for a null, which most writers use, and Flink's. */
+  private static final Set<String> NULLS =
+      Set.of("__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__");
+
   private static final Pattern ESCAPE = Pattern.compile("%(\\p{XDigit}{2})");
 
   private final Source source;
@@ -32,17 +37,22 @@ public final class Partition implements Input {
     this.source = source;
     this.rows = rows;
     this.folder = folder;
-    String text = folder.substring(folder.indexOf('=') + 1);
-    value = text.equals(HIVES_NULL) ? null : unescape(text);
+    byte[] text = unescape(folder.substring(folder.indexOf('=') + 1));
+    value = NULLS.contains(new String(text, UTF_8)) ? null : text;
+  }
+
+  /** The column that a folder of this name gives a value, if it is a partition's. */
+  public static @Nullable String columnOf(String folder) {
+    int equals = folder.indexOf('=');
+    return equals < 0 ? null : new String(unescape(folder.substring(0, equals)), UTF_8);
   }
 
   /** The name of the nearest folder above the file that gives the column a value, if one does. */
   static @Nullable String folderOf(Source source, String column) {
-    String start = column + "=";
     try {
       for (Location file : source.location().aliases()) {
         for (Location above = file.parent(); above != null; above = above.parent()) {
-          if (above.name().regionMatches(true, 0, start, 0, start.length())) {
+          if (column.equalsIgnoreCase(columnOf(above.name()))) {
             return above.name();
           }
         }
@@ -82,7 +92,7 @@ public final class Partition implements Input {
 
   @Override
   public String columnName() {
-    return folder.substring(0, folder.indexOf('='));
+    return Objects.requireNonNull(columnOf(folder));
   }
 
   @Override

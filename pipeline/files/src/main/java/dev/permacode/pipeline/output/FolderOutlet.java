@@ -7,6 +7,7 @@ import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.formats.Columns;
+import dev.permacode.formats.Partition;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.input.Floors;
@@ -428,9 +429,9 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** Readers take a folder {@code day=1} for a column, and prefer it to the file's own. */
   private static void checkPartitions(Location file, OutputPlan.NewColumns added) {
     for (Location above = file.parent(); above != null; above = above.parent()) {
-      int equals = above.name().indexOf('=');
-      for (String column : equals < 0 ? List.<String>of() : added.all()) {
-        if (Columns.clash(column, above.name().substring(0, equals))) {
+      String partition = Partition.columnOf(above.name());
+      for (String column : added.all()) {
+        if (partition != null && Columns.clash(column, partition)) {
           throw PermacodeException.invalid(
               "%s would have the new column %s, and readers would take its values from the folder's name, %s."
                       .formatted(file, Columns.show(column), above.name())

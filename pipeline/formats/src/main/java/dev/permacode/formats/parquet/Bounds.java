@@ -26,8 +26,9 @@ sealed interface Bounds {
     return switch (type) {
       case BYTES -> stored == Type.BYTE_ARRAY ? OfBytes.of(least, greatest) : null;
       case UUID -> OfBytes.of(least, greatest);
-      case SIGNED, DECIMAL -> OfIntegers.of(least, greatest, stored, 0);
-      case UNSIGNED_32, UNSIGNED_64 -> OfIntegers.of(least, greatest, stored, Long.MIN_VALUE);
+      case SIGNED, SIGNED_8, SIGNED_16, DECIMAL -> OfIntegers.of(least, greatest, stored, 0);
+      case UNSIGNED_8, UNSIGNED_16, UNSIGNED_32, UNSIGNED_64 ->
+          OfIntegers.of(least, greatest, stored, Long.MIN_VALUE);
       default -> null;
     };
   }

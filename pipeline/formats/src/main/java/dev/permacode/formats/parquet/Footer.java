@@ -49,16 +49,6 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
     }
   }
 
-  /** Above every column's id, or 0 if none has one. */
-  int nextFieldId() {
-    return metadata.schema.stream()
-        .skip(1)
-        .filter(SchemaElement::isSetField_id)
-        .mapToInt(element -> element.field_id + 1)
-        .max()
-        .orElse(0);
-  }
-
   List<String> names() {
     return columns.stream().map(Column::name).toList();
   }

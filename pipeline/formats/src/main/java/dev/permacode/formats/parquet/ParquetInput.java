@@ -24,12 +24,16 @@ final class ParquetInput extends ParquetRows implements Input {
   ParquetInput(Source source, Footer footer, @Nullable String name, ReadOptions options) {
     super(source, footer);
     List<Footer.Column> columns = name == null ? footer.columns() : footer.columnsTowards(name);
-    column =
-        columns.get(
-            Columns.choose(source, columns.stream().map(Footer.Column::name).toList(), name));
-
     rows = footer.metadata().num_rows;
     try {
+      List<String> names = columns.stream().map(Footer.Column::name).toList();
+      if (name != null && !footer.names().contains(name)) {
+        Variants.checkOutside(footer, name);
+      }
+      column = columns.get(Columns.choose(source, names, name));
+      if (column.element().num_children > 0) {
+        Variants.checkOutside(footer, column.name());
+      }
       text = ValueText.of(footer, column, options);
       sections = Section.of(footer, column, options.exact() ? null : text.type());
     } catch (BadData e) {

@@ -26,8 +26,7 @@ final class ParquetRewrite implements Rewrite {
     PageEncoder of(int column, int section);
   }
 
-  /** No new column may take the id of one that is left out. */
-  private record Kept(FileMetaData metadata, int nextFieldId) {}
+  private record Kept(FileMetaData metadata, Map<String, Integer> newFieldIds) {}
 
   private final Source source;
   private final List<String> originals;
@@ -51,10 +50,12 @@ final class ParquetRewrite implements Rewrite {
   }
 
   private Kept keptOf(Footer footer) {
-    int nextFieldId = footer.nextFieldId();
+    Map<String, Integer> newFieldIds = Map.of();
     if (layout != Layout.NEW_COLUMN_ONLY) {
       Columns.checkAbsent(source, footer.names(), newNames());
       try (RangeReader file = new RangeReader(source)) {
+        // Before the removal, as no new column may take the id of one that is left out.
+        newFieldIds = FieldIds.forNew(newNames(), Objects.requireNonNull(footer.metadata().schema));
         ChunkLengths.mend(footer, file);
         if (layout == Layout.WITHOUT_ORIGINALS) {
           originals.forEach(column -> ColumnRemoval.remove(footer, column));
@@ -65,7 +66,7 @@ final class ParquetRewrite implements Rewrite {
         throw source.invalid(e.problem());
       }
     }
-    return new Kept(footer.metadata(), nextFieldId);
+    return new Kept(footer.metadata(), newFieldIds);
   }
 
   @Override
@@ -87,7 +88,7 @@ final class ParquetRewrite implements Rewrite {
     boolean copies = layout != Layout.NEW_COLUMN_ONLY;
     TableWriter table =
         copies
-            ? new TableWriter(to.out(), kept.metadata, kept.nextFieldId)
+            ? new TableWriter(to.out(), kept.metadata, kept.newFieldIds)
             : new TableWriter(to.out());
     List<TableWriter.Column> added =
         newNames().stream().map(name -> table.addColumn(name, kind)).toList();

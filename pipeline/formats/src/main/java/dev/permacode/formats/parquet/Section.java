@@ -1,5 +1,6 @@
 package dev.permacode.formats.parquet;
 
+import dev.permacode.formats.Columns;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -63,6 +64,11 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
     ColumnMetaData chunk = Objects.requireNonNull(group.columns.get(column.chunkIndex()).meta_data);
     if (chunk.type != column.element().type || chunk.num_values != group.num_rows) {
       throw BadData.damaged("a column disagrees with the rest of the footer");
+    }
+    if (chunk instanceof LosslessProtocol.NewerChunk) {
+      throw new BadData(
+          "the column %s has an encoding or a codec that this release doesn't know. Write it again with the writer's defaults."
+              .formatted(Columns.show(column.name())));
     }
     return new Chunk(
         Footer.startOf(chunk),

@@ -37,8 +37,8 @@ final class TableWriter {
   private final OutputStream out;
   private final FileMetaData metadata;
   private final List<SchemaElement> added = new ArrayList<>();
+  private final Map<String, Integer> newFieldIds;
   private long position;
-  private int nextFieldId;
   private List<ColumnChunk> chunks = new ArrayList<>();
 
   /** Starts a table that has no columns yet. */
@@ -48,17 +48,18 @@ final class TableWriter {
         new FileMetaData(1, List.of(new SchemaElement("schema").setNum_children(0)), 0, List.of())
             .setColumn_orders(List.of())
             .setCreated_by(CREATED_BY),
-        0);
+        Map.of());
   }
 
   /**
    * Starts a table with another's columns. It keeps that file's {@code created_by}, by which
    * readers know the quirks of the chunks that are copied.
    *
-   * @param nextFieldId for the first new column, or 0 if the columns have no ids
+   * @param newFieldIds of those new columns that are to have one, by name
    */
-  TableWriter(OutputStream out, FileMetaData original, int nextFieldId) throws IOException {
-    this.nextFieldId = nextFieldId;
+  TableWriter(OutputStream out, FileMetaData original, Map<String, Integer> newFieldIds)
+      throws IOException {
+    this.newFieldIds = newFieldIds;
     this.out = new BufferedOutputStream(out);
     metadata =
         new FileMetaData(original.version, new ArrayList<>(original.schema), 0, new ArrayList<>())
@@ -141,9 +142,9 @@ final class TableWriter {
 
   Column addColumn(String name, NewColumn kind) {
     Column column = new Column(name, kind);
-    // Readers that go by ids, as Iceberg's do, pass over a column that has none.
-    if (nextFieldId > 0) {
-      column.element.setField_id(nextFieldId++);
+    Integer fieldId = newFieldIds.get(name);
+    if (fieldId != null) {
+      column.element.setField_id(fieldId);
     }
     metadata.schema.add(column.element);
     added.add(column.element);

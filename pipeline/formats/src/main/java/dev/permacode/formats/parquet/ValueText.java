@@ -109,6 +109,10 @@ record ValueText(ValueType type, int scale, boolean ids, @Nullable String refusa
       case FLOAT -> addWhole(Float.intBitsToFloat((int) value.number), Float.PRECISION, into);
       case DOUBLE -> addWhole(Double.longBitsToDouble(value.number), Double.PRECISION, into);
       case SIGNED_128, UNSIGNED_128 -> addWideInteger(value, into);
+      case SIGNED_8 -> Integers.addSigned((byte) lowBits(value, Byte.SIZE), into);
+      case SIGNED_16 -> Integers.addSigned((short) lowBits(value, Short.SIZE), into);
+      case UNSIGNED_8 -> Integers.addUnsigned(lowBits(value, Byte.SIZE), into);
+      case UNSIGNED_16 -> Integers.addUnsigned(lowBits(value, Short.SIZE), into);
       case UNSIGNED_32 -> Integers.addUnsigned(value.number & 0xFFFF_FFFFL, into);
       case UNSIGNED_64 -> Integers.addUnsigned(value.number, into);
       case BOOLEAN -> into.add(Boolean.toString(value.number != 0));
@@ -117,6 +121,17 @@ record ValueText(ValueType type, int scale, boolean ids, @Nullable String refusa
       case INT96_TIMESTAMP -> into.add(Times.text(int96At(value.bytes, value.start)));
       default -> Integers.addSigned(value.number, into);
     }
+  }
+
+  /**
+   * A small integer is stored in 32 bits. Writers fill the rest with zeros or with its top bit,
+   * whatever its type, and readers drop them. Dropping anything else would merge two ids.
+   */
+  private static long lowBits(Values value, int bits) {
+    if (value.number < -(1L << (bits - 1)) || value.number >= 1L << bits) {
+      throw BadData.damaged("a value doesn't fit its column's %d bits".formatted(bits));
+    }
+    return value.number & ((1L << bits) - 1);
   }
 
   private Instant instantOf(long units) {

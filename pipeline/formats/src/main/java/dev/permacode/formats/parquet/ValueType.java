@@ -14,6 +14,10 @@ enum ValueType {
   BYTES,
   UUID,
   SIGNED,
+  SIGNED_8,
+  SIGNED_16,
+  UNSIGNED_8,
+  UNSIGNED_16,
   UNSIGNED_32,
   UNSIGNED_64,
   JSON,
@@ -75,7 +79,8 @@ enum ValueType {
       // UNKNOWN is the type of a column that has only nulls.
       case STRING, ENUM, BSON, UNKNOWN -> stored;
       case JSON -> stored == BYTES ? JSON : stored;
-      case INTEGER -> type.getINTEGER().isSigned ? stored : unsigned(column);
+      case INTEGER ->
+          integer(column, stored, type.getINTEGER().bitWidth, type.getINTEGER().isSigned);
       case DECIMAL -> decimal(column, stored);
       case UUID -> uuid(column);
       case DATE -> time(DATE, column, Type.INT32);
@@ -87,14 +92,26 @@ enum ValueType {
 
   private static ValueType annotated(SchemaElement column, ValueType stored, ConvertedType type) {
     return switch (type) {
-      case UTF8, ENUM, BSON, INT_8, INT_16, INT_32, INT_64 -> stored;
+      case UTF8, ENUM, BSON, INT_32, INT_64 -> stored;
+      case INT_8, UINT_8 -> integer(column, stored, Byte.SIZE, type == ConvertedType.INT_8);
+      case INT_16, UINT_16 -> integer(column, stored, Short.SIZE, type == ConvertedType.INT_16);
       case JSON -> stored == BYTES ? JSON : stored;
-      case UINT_8, UINT_16, UINT_32, UINT_64 -> unsigned(column);
+      case UINT_32, UINT_64 -> unsigned(column);
       case DECIMAL -> decimal(column, stored);
       case DATE -> time(DATE, column, Type.INT32);
       case TIMESTAMP_MILLIS, TIMESTAMP_MICROS -> time(TIMESTAMP, column, Type.INT64);
       default -> throw refuseType(column, type.name());
     };
+  }
+
+  private static ValueType integer(
+      SchemaElement column, ValueType stored, int bits, boolean signed) {
+    if (column.type == Type.INT32 && bits == Byte.SIZE) {
+      return signed ? SIGNED_8 : UNSIGNED_8;
+    } else if (column.type == Type.INT32 && bits == Short.SIZE) {
+      return signed ? SIGNED_16 : UNSIGNED_16;
+    }
+    return signed ? stored : unsigned(column);
   }
 
   private static ValueType unsigned(SchemaElement column) {

@@ -7,6 +7,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -27,7 +28,8 @@ public interface Location {
   }
 
   /**
-   * What is at a location.
+   * What is at a location. Two are equal if they tell of the same content. A version alone decides
+   * that where there is one, since a listing and a request for one object may differ on its time.
    *
    * @param changed when a file was last written to or replaced, as far as the store can tell
    * @param version the store's own name for the file's content, if it has one
@@ -35,6 +37,20 @@ public interface Location {
   record Status(Kind kind, long sizeBytes, Instant changed, String version) {
     public Status(Kind kind, long sizeBytes, Instant changed) {
       this(kind, sizeBytes, changed, "");
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Status that
+          && kind == that.kind
+          && sizeBytes == that.sizeBytes
+          && version.equals(that.version)
+          && (!version.isEmpty() || changed.equals(that.changed));
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(kind, sizeBytes, version);
     }
   }
 

@@ -90,15 +90,20 @@ final class Bucket {
     return ABSENT.contains(Requests.codeOf(e));
   }
 
-  /** A listing and a request for one object disagree on its time, so only the ETag is kept. */
-  private static Status file(long sizeBytes, String etag) {
-    return new Status(Kind.FILE, sizeBytes, Instant.EPOCH, etag.replace("\"", ""));
+  private static Status file(long sizeBytes, String etag, @Nullable Instant changed) {
+    String version = etag.replace("\"", "");
+    // With no version the time would have to be equal too, and answers round it differently.
+    return new Status(
+        Kind.FILE,
+        sizeBytes,
+        changed == null || version.isEmpty() ? Instant.EPOCH : changed,
+        version);
   }
 
   @Nullable Status head(String key) throws IOException {
     try {
       var found = requests.send(urlOf(key), s3 -> s3.headObject(it -> it.bucket(name).key(key)));
-      return file(found.contentLength(), found.eTag());
+      return file(found.contentLength(), found.eTag(), found.lastModified());
     } catch (IOException e) {
       if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() != NOT_FOUND) {
         throw e;
@@ -159,7 +164,10 @@ final class Bucket {
     ListObjectsV2Response page;
     do {
       page = requests.send(urlOf(prefix), s3 -> s3.listObjectsV2(request.build()));
-      page.contents().forEach(it -> entries.add(Map.entry(it.key(), file(it.size(), it.eTag()))));
+      page.contents()
+          .forEach(
+              it ->
+                  entries.add(Map.entry(it.key(), file(it.size(), it.eTag(), it.lastModified()))));
       page.commonPrefixes().forEach(it -> entries.add(Map.entry(it.prefix(), FOLDER)));
       request.continuationToken(page.nextContinuationToken());
     } while (page.isTruncated() && entries.size() < enough);
@@ -172,7 +180,7 @@ final class Bucket {
       return get(key, 0, length, null, byte[]::new);
     } catch (IOException e) {
       if (e.getCause() instanceof S3Exception refusal && refusal.statusCode() == NO_SUCH_RANGE) {
-        return new Slice(new byte[0], file(0, ""));
+        return new Slice(new byte[0], file(0, "", null));
       }
       throw e;
     }
@@ -227,7 +235,7 @@ final class Bucket {
     } catch (IOException e) {
       throw RetryableException.create(String.valueOf(e.getMessage()), e);
     }
-    return new Slice(bytes, file(size, answer.eTag()));
+    return new Slice(bytes, file(size, answer.eTag(), answer.lastModified()));
   }
 
   void put(String key, byte[] bytes) throws IOException {

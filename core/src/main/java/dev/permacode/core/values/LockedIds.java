@@ -2,9 +2,8 @@ package dev.permacode.core.values;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.permacode.core.Sha256;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -54,10 +53,6 @@ public final class LockedIds {
   }
 
   private static byte[] digestOf(String text) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(text.getBytes(ISO_8859_1));
-    } catch (NoSuchAlgorithmException everyJdkHasIt) {
-      throw new IllegalStateException(everyJdkHasIt);
-    }
+    return Sha256.start().digest(text.getBytes(ISO_8859_1));
   }
 }

@@ -3,11 +3,10 @@ package dev.permacode.pipeline.counts;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.core.Sha256;
 import dev.permacode.formats.Utf8;
 import java.math.BigInteger;
 import java.net.URLDecoder;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -64,19 +63,11 @@ public final class GroupName {
     }
     return stem.length() <= MOST_CHARACTERS
         ? stem.toString()
-        : stem.substring(0, CHARACTERS_BEFORE_DIGEST) + BEFORE_DIGEST + sha256(name);
+        : stem.substring(0, CHARACTERS_BEFORE_DIGEST) + BEFORE_DIGEST + Sha256.hexOf(name);
   }
 
   static boolean isAbridged(String stem) {
     return stem.contains(BEFORE_DIGEST);
-  }
-
-  private static String sha256(byte[] name) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(name));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("Every JDK has SHA-256.", e);
-    }
   }
 
   /** The name that a stem stands for, unless it was null, too long or not text. */

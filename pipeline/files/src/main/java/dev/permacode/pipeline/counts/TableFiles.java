@@ -8,19 +8,15 @@ import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.bitmap.LargeBitmap;
 import dev.permacode.formats.parquet.BitmapTableWriter;
 import dev.permacode.pipeline.input.InputFile;
-import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.manifest.GroupColumn;
-import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.output.OutputPlan;
 import dev.permacode.pipeline.support.Json;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,9 +25,6 @@ import java.util.stream.IntStream;
 public final class TableFiles {
   /** A file is read by one core, and is one row group. */
   private static final long FILE_BYTES = 16 << 20;
-
-  /** An output that a table was made from. One from before revisions has 0. */
-  record MadeFrom(String folder, String id, long revision) {}
 
   private record Cell(Supplier<byte[]> bytes, int length) {
     SizedRow beside(List<GroupLabel> labels) {
@@ -53,7 +46,7 @@ public final class TableFiles {
     keys.columns().forEach(by -> by.mark().ifPresent(mark -> marks.put(by.column(), mark)));
     marks.forEach((column, mark) -> groupCodes.put(column, new NamedMark("", Mark.parse(mark))));
     List<String> names = keys.columns().stream().map(GroupColumn::column).toList();
-    writer = new BitmapTableWriter(names, marks, Json.of(outputsOf(from)));
+    writer = new BitmapTableWriter(names, marks, Json.of(MadeFrom.of(from)));
 
     Parallel.Pending<List<List<GroupLabel>>> ranking = Parallel.start(keys::labels);
     Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, spool));
@@ -86,23 +79,6 @@ public final class TableFiles {
       cells.add(new Cell(spool.keep(bytes), bytes.length));
     }
     return cells;
-  }
-
-  private static Set<MadeFrom> outputsOf(List<InputFile> files) throws IOException {
-    Set<MadeFrom> outputs = new LinkedHashSet<>();
-    for (InputFile file : files) {
-      Listed listed = file.listed();
-      if (listed != null) {
-        String folder = listed.folder().real().toString();
-        outputs.add(
-            switch (listed.manifest().place()) {
-              case Manifest.Revised place ->
-                  new MadeFrom(folder, place.revision().id(), place.revision().number());
-              case Manifest.Earlier place -> new MadeFrom(folder, place.id(), 0);
-            });
-      }
-    }
-    return outputs;
   }
 
   public int groups() {

@@ -1,0 +1,85 @@
+package dev.permacode.pipeline.counts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.core.Sha256;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Listed;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The files of one output that a table sums up. A reader that works out the same from the folder's
+ * manifests can tell whether the table is stale. docs/tables.md gives the layout.
+ *
+ * @param id empty for files that no manifest lists
+ * @param revision 0 for those, and for an output from before revisions
+ * @param digest of a line for each file, with its name, its size and its checksum
+ */
+record MadeFrom(String folder, String id, long revision, int files, String digest) {
+  private record Output(String folder, String id, long revision) {}
+
+  /** In an order that does not depend on that of the files. */
+  static List<MadeFrom> of(List<InputFile> files) throws IOException {
+    Map<Output, List<String>> lines =
+        new TreeMap<>(
+            Comparator.comparing(Output::folder)
+                .thenComparing(Output::id)
+                .thenComparingLong(Output::revision));
+    Map<Location, String> realFolders = new HashMap<>();
+    for (InputFile file : files) {
+      Listed listed = file.listed();
+      Location real = file.real();
+      if (listed != null) {
+        if (!realFolders.containsKey(listed.folder())) {
+          realFolders.put(listed.folder(), listed.folder().real().toString());
+        }
+        Output output = outputOf(listed, Objects.requireNonNull(realFolders.get(listed.folder())));
+        lines.computeIfAbsent(output, _ -> new ArrayList<>()).add(lineOf(listed.name(), file));
+      } else if (real != null) {
+        Output output = new Output(String.valueOf(real.parent()), "", 0);
+        lines.computeIfAbsent(output, _ -> new ArrayList<>()).add(lineOf(real.name(), file));
+      }
+    }
+    List<MadeFrom> all = new ArrayList<>();
+    lines.forEach(
+        (output, own) ->
+            all.add(
+                new MadeFrom(
+                    output.folder, output.id, output.revision, own.size(), digestOf(own))));
+    return all;
+  }
+
+  private static Output outputOf(Listed listed, String folder) {
+    return switch (listed.manifest().place()) {
+      case Manifest.Revised place ->
+          new Output(folder, place.revision().id(), place.revision().number());
+      case Manifest.Earlier place -> new Output(folder, place.id(), 0);
+    };
+  }
+
+  /** A file with no checksum in a manifest goes by its time, which spares reading all of it. */
+  private static String lineOf(String name, InputFile file) {
+    Listed listed = file.listed();
+    Manifest.Entry entry = listed == null ? null : listed.manifest().files().get(name);
+    Manifest.Content content = entry == null ? null : entry.content();
+    Object stamp =
+        content == null ? file.source().firstSeen().changed().toEpochMilli() : content.crc32c();
+    return name + "\t" + file.source().sizeBytes() + "\t" + stamp + "\n";
+  }
+
+  private static String digestOf(List<String> lines) {
+    List<String> sorted = new ArrayList<>(lines);
+    sorted.sort(Comparator.comparing(line -> line.getBytes(UTF_8), Arrays::compareUnsigned));
+    return Sha256.hexOf(String.join("", sorted).getBytes(UTF_8));
+  }
+}

@@ -269,4 +269,33 @@ final class BitmapTablesTest extends Workbench {
     cli.run("bitmap", theirs, "--table", "--out", "all").succeeded();
     assertThat(count("all")).isEqualTo("70000\n");
   }
+
+  @Test
+  void aQuestionThatCanOnlyGiveZeroIsRefused() throws Exception {
+    table(write("a.csv", "dt,c,code\n1,de,1\n1,de,2\n1,fr,3\n2,de,1\n3,fr,3\n"), "t", "dt", "c");
+    for (String refused :
+        List.of(
+            "--where=c=de --where=C=fr: No row can meet",
+            "--where=c=de --where=c!=de: No row can meet",
+            "--where=dt>2 --where=dt<=2: No row can meet",
+            "--where=dt=1 --set=a:dt=1 --set=b:dt>1 --of=a|b: No row can meet",
+            "--where=dt='NULL' --as=integer: is a null",
+            "--set=a:dt=1 --set=b:dt>1 --of=a&b --by=dt: once for each group",
+            "--set=a:dt=1 --set=b:dt>=1 --of=b-a --by=c --by=dt: once for each group",
+            "--set=a:c=de --set=b:dt>1 --set=c:dt=1 --of=c|(a&b) --by=c: once for each group",
+            "--set=a:dt=2 --set=b:dt>1 --of=a-b: only give 0",
+            "--set=a:dt>2 --set=a:c=fr --set=b:dt>=2 --of=a-b: only give 0",
+            "--set=a:dt=1 --set=b:dt=2 --of=(a-b)&b: only give 0")) {
+      String[] parts = refused.split(": ", 2);
+      cli.run("count", "t", List.of(parts[0].split(" "))).failed(2, parts[1]);
+    }
+
+    assertThat(count("t", "--where=dt>=2", "--where=dt<=2", "--where=dt!=3")).isEqualTo("1\n");
+    assertThat(count("t", "--where=dt=1", "--where=dt=01", "--as=integer")).isEqualTo("3\n");
+    assertThat(count("t", "--set=a:dt<3", "--set=b:dt>1", "--of=a-b")).isEqualTo("1\n");
+    assertThat(count("t", "--set=a:c=de", "--set=b:c=fr", "--of=a|b", "--by=c"))
+        .isEqualTo("de\t2\nfr\t1\n");
+    assertThat(count("t", "--where=c=de", "--set=a:dt=1", "--set=b:dt>1", "--of=a&b", "--by=c"))
+        .isEqualTo("de\t1\n");
+  }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,14 +26,17 @@ class CountChecks extends Checks {
   private static final List<String> COLUMNS = List.of("day", "campaign", "site");
   private static final int DAYS = 3;
   private static final int USERS = 15_000;
-  private static final int QUESTIONS = 24;
+  private static final int QUESTIONS = 40;
 
   /** An empty user is a null. */
   private record Event(List<Integer> cells, String user) {}
 
   private record Condition(int column, String operator, int value) {
     boolean holdsFor(Event event) {
-      int cell = event.cells.get(column);
+      return holdsFor(event.cells.get(column));
+    }
+
+    boolean holdsFor(double cell) {
       return operator.equals("!=")
           ? cell != value
           : operator.contains(cell < value ? "<" : cell > value ? ">" : "=");
@@ -57,6 +61,29 @@ class CountChecks extends Checks {
           new Operator("-", "permacode_andnot", "bitmapAndnot", Set::removeAll));
 
   private record Question(Condition where, Condition a, Operator operator, Condition b, int by) {
+    /** Whether its form empties a set, by trying every row that the conditions tell apart. */
+    boolean isRefusedByTheCommand() {
+      boolean comparesAcrossGroups =
+          !operator.sign.equals("|")
+              && !Stream.of(where, a)
+                  .filter(it -> it.column == by)
+                  .collect(toSet())
+                  .equals(Stream.of(where, b).filter(it -> it.column == by).collect(toSet()));
+      return comparesAcrossGroups
+          || !someRow(meets -> meets.test(where) && meets.test(a))
+          || !someRow(meets -> meets.test(where) && meets.test(b))
+          || (operator.sign.equals("-")
+              && !someRow(meets -> meets.test(where) && meets.test(a) && !meets.test(b)));
+    }
+
+    /** A row is three digits, which stand for the halves from -0.5 to 4. */
+    private static boolean someRow(Predicate<Predicate<Condition>> wanted) {
+      int[] places = {1, 10, 100};
+      return IntStream.range(0, 1000)
+          .anyMatch(
+              row -> wanted.test(it -> it.holdsFor((row / places[it.column] % 10 - 1) * 0.5)));
+    }
+
     /** {@code count} has places for the two sets' conditions. */
     String inSql(String count, String table) {
       return "SELECT %s, %s FROM %s WHERE %s AND (%s OR %s) GROUP BY 1 ORDER BY 1"
@@ -80,7 +107,11 @@ class CountChecks extends Checks {
         .anyMatch(line -> line.matches(".\t\\d{5}"));
 
     for (Question question : questions) {
-      assertThat(ofCommand(question)).as("%s", question).isEqualTo(ofStrings(question));
+      if (question.isRefusedByTheCommand()) {
+        assertThat(ofCommand(2, question)).as("%s", question).isNotEmpty();
+      } else {
+        assertThat(ofCommand(0, question)).as("%s", question).isEqualTo(ofStrings(question));
+      }
       assertThat(ofSpark(question)).as("%s", question).isEqualTo(ofStrings(question));
     }
     assumeTrue(ClickHouse.isInstalled(), ".ci/run installs ClickHouse");
@@ -175,9 +206,9 @@ class CountChecks extends Checks {
         .collect(toSet());
   }
 
-  private List<String> ofCommand(Question question) throws Exception {
+  private List<String> ofCommand(int status, Question question) throws Exception {
     return command(
-            0,
+            status,
             "count",
             folder.resolve("tables"),
             "--where=" + question.where,

@@ -23,11 +23,11 @@ public record Condition(String column, String operator, String value) {
   private static final Pattern FORM =
       Pattern.compile("(?s)\\s*([^=!<>]*[^=!<>\\s])\\s*(!=|<=|>=|=|<|>)(?![=<>])\\s*(.*?)\\s*");
 
-  private static final Pattern QUOTED = Pattern.compile("(?s)(['\"])(.*)\\1");
+  /** A value that needs no quotes. Any other may be a list, a pattern or a second condition. */
+  private static final Pattern PLAIN = Pattern.compile("(?U)[\\w.:+/-][\\w.:+/@-]*");
 
-  /** As SQL joins a second one to it. */
-  private static final Pattern ANOTHER =
-      Pattern.compile("(?iU)(\\s(and|or)\\b|&&|\\|\\|)[\\s(]*+\\w++\\s*+(!=|[=<>])");
+  /** As in SQL, a quote inside is doubled. */
+  private static final Pattern QUOTED = Pattern.compile("'([^']|'')*+'|\"([^\"]|\"\")*+\"");
 
   static final int MET = 1;
 
@@ -37,14 +37,69 @@ public record Condition(String column, String operator, String value) {
       throw PermacodeException.invalid(
           "write a column, one of =, !=, <, <=, > and >=, and a value, as in country=de.");
     }
-    Matcher quoted = QUOTED.matcher(parts.group(3));
-    String value = quoted.matches() ? quoted.group(2) : parts.group(3);
-    boolean isOneText = quoted.matches() && !value.contains(quoted.group(1));
-    if (!isOneText && ANOTHER.matcher(value).find()) {
+    return new Condition(parts.group(1), parts.group(2), valueOf(parts.group(3)));
+  }
+
+  private static String valueOf(String text) {
+    if (QUOTED.matcher(text).matches()) {
+      String quote = text.substring(0, 1);
+      return text.substring(1, text.length() - 1).replace(quote + quote, quote);
+    } else if (text.isEmpty() || text.equals("@empty")) {
+      throw PermacodeException.invalid("give a value. The empty one is written as ''.");
+    } else if (text.equalsIgnoreCase("null") || text.equals("@null")) {
       throw PermacodeException.invalid(
-          "give one condition at a time, and repeat the option for more. If all of this is one value, put that in quotes.");
+          "a null meets no condition, and --by shows its count. For that text, put it in quotes.");
+    } else if (!PLAIN.matcher(text).matches()) {
+      throw PermacodeException.invalid(
+          "give one condition at a time, and repeat the option to require more. For either of two"
+              + " values, use --set a:C=X --set b:C=Y --of 'a | b'. If all of this is one value,"
+              + " put it in quotes that reach the command, as in \"city='New York'\".");
     }
-    return new Condition(parts.group(1), parts.group(2), value);
+    return text;
+  }
+
+  boolean isOn(String otherColumn) {
+    return column.equalsIgnoreCase(otherColumn);
+  }
+
+  /** Whether no cell can meet both. */
+  boolean excludes(Condition other, Merging merging) {
+    if (!isOn(other.column)) {
+      return false;
+    } else if (operator.equals("=")) {
+      return !other.isMetBy(value, merging);
+    } else if (other.operator.equals("=")) {
+      return !isMetBy(other.value, merging);
+    }
+    String signs = operator.substring(0, 1) + other.operator.charAt(0);
+    boolean areOppositeBounds = signs.equals("<>") || signs.equals("><");
+    return areOppositeBounds && !(isMetBy(other.value, merging) && other.isMetBy(value, merging));
+  }
+
+  /** Whether every cell that meets this one meets the other too. */
+  boolean implies(Condition other, Merging merging) {
+    return equals(other)
+        || (operator.equals("=")
+            ? isOn(other.column) && other.isMetBy(value, merging)
+            : excludes(other.negated(), merging));
+  }
+
+  private Condition negated() {
+    String opposite =
+        switch (operator) {
+          case "=" -> "!=";
+          case "!=" -> "=";
+          case "<" -> ">=";
+          case "<=" -> ">";
+          case ">" -> "<=";
+          default -> "<";
+        };
+    return new Condition(column, opposite, value);
+  }
+
+  private boolean isMetBy(String cell, Merging merging) {
+    byte[] name = merging.synonymsOf(column).nameOfGroup(cell.getBytes(UTF_8));
+    return name != null && testOfNames(merging).test(name);
   }
 
   /** No code equals a value's text, so the answer would be 0 whatever the rows. */
@@ -59,17 +114,8 @@ public record Condition(String column, String operator, String value) {
   /** Gives {@link #MET} for the cells that meet it. Any number of threads may use it. */
   ValueNumbering judge(Merging merging) {
     Synonyms synonyms = merging.synonymsOf(column);
-    String option = merging.optionFor(column);
     Map<String, Integer> verdicts = new ConcurrentHashMap<>();
-    Predicate<byte[]> test =
-        switch (operator) {
-          case "=" -> equality(synonyms, option);
-          case "!=" -> equality(synonyms, option).negate();
-          case "<" -> name -> isInOrder(name, synonyms, sign -> sign < 0);
-          case "<=" -> name -> isInOrder(name, synonyms, sign -> sign <= 0);
-          case ">" -> name -> isInOrder(name, synonyms, sign -> sign > 0);
-          default -> name -> isInOrder(name, synonyms, sign -> sign >= 0);
-        };
+    Predicate<byte[]> test = testOfNames(merging);
     return (cells, row) ->
         verdicts.computeIfAbsent(
             new String(cells.bytes(), cells.start(row), cells.length(row), ISO_8859_1),
@@ -77,6 +123,19 @@ public record Condition(String column, String operator, String value) {
               byte[] name = synonyms.nameOfGroup(cell.getBytes(ISO_8859_1));
               return name != null && test.test(name) ? MET : 0;
             });
+  }
+
+  private Predicate<byte[]> testOfNames(Merging merging) {
+    Synonyms synonyms = merging.synonymsOf(column);
+    String option = merging.optionFor(column);
+    return switch (operator) {
+      case "=" -> equality(synonyms, option);
+      case "!=" -> equality(synonyms, option).negate();
+      case "<" -> name -> isInOrder(name, synonyms, sign -> sign < 0);
+      case "<=" -> name -> isInOrder(name, synonyms, sign -> sign <= 0);
+      case ">" -> name -> isInOrder(name, synonyms, sign -> sign > 0);
+      default -> name -> isInOrder(name, synonyms, sign -> sign >= 0);
+    };
   }
 
   private Predicate<byte[]> equality(Synonyms synonyms, String option) {

@@ -5,6 +5,7 @@ import dev.permacode.formats.bitmap.LargeBitmap;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -18,12 +19,20 @@ public sealed interface SetExpression {
 
   LargeBitmap evaluate(Function<String, LargeBitmap> sets);
 
+  /** Whether it has a code that is in just those sets whose names pass the test. */
+  boolean has(Predicate<String> isIn);
+
   Stream<String> names();
 
   record Named(String name) implements SetExpression {
     @Override
     public LargeBitmap evaluate(Function<String, LargeBitmap> sets) {
       return sets.apply(name);
+    }
+
+    @Override
+    public boolean has(Predicate<String> isIn) {
+      return isIn.test(name);
     }
 
     @Override
@@ -40,6 +49,15 @@ public sealed interface SetExpression {
         case "&" -> left.evaluate(sets).and(right.evaluate(sets));
         case "|" -> left.evaluate(sets).or(right.evaluate(sets));
         default -> left.evaluate(sets).andNot(right.evaluate(sets));
+      };
+    }
+
+    @Override
+    public boolean has(Predicate<String> isIn) {
+      return switch (operator) {
+        case "&" -> left.has(isIn) && right.has(isIn);
+        case "|" -> left.has(isIn) || right.has(isIn);
+        default -> left.has(isIn) && !right.has(isIn);
       };
     }
 

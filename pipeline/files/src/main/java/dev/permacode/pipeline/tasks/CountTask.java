@@ -8,6 +8,7 @@ import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.counts.BitmapTables;
+import dev.permacode.pipeline.counts.FutileQuestions;
 import dev.permacode.pipeline.counts.GroupKeys;
 import dev.permacode.pipeline.counts.GroupLabel;
 import dev.permacode.pipeline.counts.Groupings;
@@ -57,6 +58,7 @@ public final class CountTask {
       List<String> by,
       Merging merging) {
     return means -> {
+      FutileQuestions.refuse(question, by, merging);
       Inputs inputs = Inputs.ofCodes(selection);
       BitmapTables tables = new BitmapTables(inputs, column, question, merging);
       var _ = tables.origins().merge(merging.assumeSame());

@@ -16,6 +16,7 @@ import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.columns.ValuesBeside;
 import dev.permacode.pipeline.counts.BitmapTables;
+import dev.permacode.pipeline.counts.FutileQuestions;
 import dev.permacode.pipeline.counts.GroupKeys;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
@@ -65,6 +66,7 @@ public record DecodeTask(
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
+    FutileQuestions.refuse(question, List.of(), merging);
     Inputs inputs = Inputs.ofCodes(selection);
     if (selection.allowIncomplete()) {
       inputs.requireFiles();

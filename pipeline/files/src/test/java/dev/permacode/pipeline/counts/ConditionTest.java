@@ -3,20 +3,56 @@ package dev.permacode.pipeline.counts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConditionTest {
   @ParameterizedTest
   @ValueSource(
-      strings = {"d>=1 and d<=2", "c='de' OR c='fr'", "d>1&&d<3", "c=de and (d = 1 or d = 2)"})
-  void severalInOneAreRefused(String text) {
+      strings = {
+        "d>=1 and d<=2",
+        "c='de' OR c='fr'",
+        "d>1&&d<3",
+        "c=de and (d = 1 or d = 2)",
+        "c=de,d=1",
+        "c=de;d=1",
+        "c=de d=1",
+        "c=de|fr",
+        "c=de or fr",
+        "c=de,fr",
+        "c='de','fr'",
+        "c=(de)",
+        "c=d*",
+        "c=d%",
+        "c=de and d is not null",
+        "c='de' and \"d\"='1'",
+        "c='de",
+        "c=‘de’"
+      })
+  void anUnquotedValueIsOnePlainToken(String text) {
     assertThatThrownBy(() -> Condition.parse(text)).hasMessageContaining("one condition");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Trinidad and Tobago", "/shop?a=1&b=2", "Home > Shoes", "'x and y=1'"})
-  void aValueMayHaveSuchWords(String value) {
-    assertThat(Condition.parse("c=" + value).value()).isEqualTo(value.replace("'", ""));
+  @ValueSource(strings = {"c=", "c=null", "c=NULL", "c=@null", "c=@empty"})
+  void aMissingValueIsNotTakenForText(String text) {
+    assertThatThrownBy(() -> Condition.parse(text)).hasMessageMatching(".*(quotes|'').*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"de", "-1.5e+3", "2026-01-05T07:00:00Z", "a@b.example", "/shop", "München"})
+  void aPlainTokenNeedsNoQuotes(String value) {
+    assertThat(Condition.parse("c = " + value).value()).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Trinidad and Tobago", "/shop?a=1&b=2", "O'Brien \"Jr\"", "null", ""})
+  void anyValueMayBeInQuotes(String value) {
+    for (String quote : List.of("'", "\"")) {
+      String quoted = quote + value.replace(quote, quote + quote) + quote;
+      assertThat(Condition.parse("c=" + quoted).value()).isEqualTo(value);
+    }
   }
 }

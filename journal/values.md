@@ -72,6 +72,22 @@ A command's own `--as` can't do that for each run. It is refused if the dictiona
 the two parsers together: whatever a kind would respell has a spelling that says so. A dictionary of bytes skips the scan, so it has a count of the strings
 whose spellings are known, and the next load that needs them reads the rest. An upgraded dictionary is the same case, with a count of 0.
 
+## A kind never changes what held values mean
+
+Two faults had one cause: a kind was judged by the spellings of the ids alone. A dictionary of 100 campaign names and `007` was advised `alter --as integer` when
+`7` came, and that alter made the 100 names invalid. And a run's own `--as` trusted a survey that had passed over an erased `00042`.
+
+| For strings that the new kind can't read | |
+|---|---|
+| Refuse if they are most of the dictionary | Not built. 49 names of 100 would still lose their codes, unasked. |
+| Refuse any, unless `--null` names it | Too strict alone. A rule has at most 1,000 nulls, and 3 billion ids may have more junk than that. |
+| **Refuse any, unless `--null` names it or `--max-invalid` covers their share** | Kept. Both are the user's word that such rows get null codes. The refusal offers the share only up to 10%. |
+
+The leader can't read strings, so it advises a kind only if the spellings show no value of another sort (`Spelling.showsOtherThan`). Spellings have no counts, so one
+`guest` among the UUIDs ends the advice, though `alter --as uuid --null guest` would work.
+
+After an erasure no survey is trusted, and a run's own `--as` needs `--exact`. `erase` still surveys first, since a spelling that is known refuses even an exact run.
+
 ## Cost
 
 The standard hour against a dictionary of 30 million, at e7607ab on an idle 32-core EPYC, in turns. A dictionary of bytes does none of this work. Each figure

@@ -6,6 +6,6 @@
 
 **Cause:** That survey counted the erased string as covered, though it couldn't read it. So nothing records that an id had leading zeros.
 
-**Open:** Today's surveys record that they met such a string. But 0.5.0's left the same records as a sound survey before the erasure, so that fix misses them. Meanwhile, load such a dictionary without `--as`, and erase those ids again.
+**Fix:** 0.5.0's survey left the same records as a sound one before the erasure, so no survey is trusted about erased values. After any erasure, a run's own `--as` needs `--exact` (`RuleState.spellingsToJudge`).
 
-**Test:** `ErasedIdsTest.aRunsOwnKindIsRefusedIfAnOldSurveyPassedOverAnErasedId`, which is expected to fail. It sends the erasure and the survey as 0.5.0 would.
+**Test:** `ErasedIdsTest.aRunsOwnKindIsRefusedIfAnOldSurveyPassedOverAnErasedId`. It sends the erasure and the survey as 0.5.0 would.

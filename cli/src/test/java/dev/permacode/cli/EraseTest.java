@@ -69,7 +69,7 @@ final class EraseTest extends Workbench {
   @Test
   void valuesThatTheRuleHasSinceMadeNullOrInvalidAreErased() throws Exception {
     loadAndCheck(List.of("7", "8", "ann"));
-    run("alter", "--as", "integer", "--null", "7").succeeded();
+    run("alter", "--as", "integer", "--null", "7", "--max-invalid", "50%").succeeded();
     JsonNode report =
         run("erase", write("gone.txt", "007\nann\nbob\n9\n"), "--confirm", dictionary, "--json")
             .json();

@@ -178,7 +178,8 @@ final class ValuesTest extends Workbench {
         RowStream stream = open.newStream();
         stream.add(Strings.of(upper(ids)));
         stream.end();
-        run("alter", "--as", "uuid").succeeded();
+        run("alter", "--as", "uuid").failed(1, "\"ann\" (code", "--null");
+        run("alter", "--as", "uuid", "--null", "ann").succeeded();
         assertThatThrownBy(open::commit).hasMessageContaining("altered");
       }
       assertThat(writer.load(Strings.of(upper(ids))).result().added()).isEqualTo(2);

@@ -198,8 +198,9 @@ public final class Import implements AutoCloseable {
       // The leader judges too, but only once loads are held.
       Spellings held =
           (intake.needsSpellings() ? snapshot.survey() : Optional.<CatalogRequest.Survey>empty())
-              .map(CatalogRequest.Survey::spellings)
-              .orElse(base.state().spellings());
+              .map(survey -> base.state().withSurvey(survey.spellings(), snapshot.count()))
+              .orElse(base.state())
+              .spellingsToJudge();
       Optional<String> refusal =
           new Ruling(shardMap.spec.name(), base.values().rule(), held, tally(), pairs.plan.count())
               .onLoad();

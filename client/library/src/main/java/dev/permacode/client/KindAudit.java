@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Fits a rule with a new kind to the strings that a dictionary holds, so that every id keeps its
- * code. It finds their forms, and refuses if an id is held twice.
+ * code. It finds their forms, and refuses if an id is held twice or a string is not of the kind.
  */
 final class KindAudit {
   /** Each form but the first costs every row a lookup, which a few ids are not worth. */
@@ -41,6 +41,11 @@ final class KindAudit {
 
   private final ValueKind kind;
   private final List<Form> forms = new ArrayList<>();
+  private final InvalidStrings invalid = new InvalidStrings();
+
+  /** Text of 16 bytes, which is a UUID only in a dictionary of raw ones. */
+  private final InvalidStrings rawLikeText = new InvalidStrings();
+
   private Rule rule;
   private long checked;
   private long endOfErased;
@@ -52,7 +57,11 @@ final class KindAudit {
 
   /** The rule for this version. Of one that follows the last, it mostly reads only what is new. */
   Rule fit(Snapshot version) {
-    boolean fits = misfits(version, checked, rule.forms()).count == 0;
+    Misfits unchecked = misfits(version, checked, rule.forms());
+    invalid.addAll(unchecked.invalid);
+    rawLikeText.addAll(unchecked.rawLikeText);
+    invalid.refuseIfTooMany(version, rule);
+    boolean fits = unchecked.count == 0;
     if (!fits) {
       forms.clear();
       Misfits rest = misfits(version, 0, forms);
@@ -75,6 +84,12 @@ final class KindAudit {
         rest = misfits(version, 0, forms);
       }
       rule = rule.withForms(forms, rest.codes.stream().mapToLong(code -> code).toArray());
+    }
+    if (!rule.hasRawForm()) {
+      InvalidStrings all = new InvalidStrings();
+      all.addAll(invalid);
+      all.addAll(rawLikeText);
+      all.refuseIfTooMany(version, rule);
     }
     if (!rule.hasOneSpelling()) {
       boolean newOnesTell = fits && !isAnyHeldOtherwise(version, checked);
@@ -113,7 +128,7 @@ final class KindAudit {
   private void refuseIfPaddedId(long code, String cell) {
     String id = Cells.stripped(cell);
     boolean mayBeText = kind == ValueKind.UUID && id.length() == Uuids.BYTES;
-    if (!mayBeText && kind.canonical(id).isPresent() && !rule.nulls().contains(Cells.text(cell))) {
+    if (!mayBeText && kind.canonical(id).isPresent()) {
       throw refusal(
           ("The string %s (code %d) has padding that --as %s doesn't read, so its id would get a"
                   + " second code. Keep to the spelling that is held, or load corrected ids into a"
@@ -134,12 +149,18 @@ final class KindAudit {
 
     private final Map<Form, Group> groups = new HashMap<>();
     private final SortedSet<Long> codes = new TreeSet<>();
+    private final InvalidStrings invalid = new InvalidStrings();
+    private final InvalidStrings rawLikeText = new InvalidStrings();
     private long count;
 
     void addUnlessIn(List<Form> known, long code, String cell) {
       Optional<String> id = kind.canonical(cell);
       if (id.isEmpty()) {
-        refuseIfPaddedId(code, cell);
+        if (!rule.nulls().contains(Cells.text(cell))) {
+          refuseIfPaddedId(code, cell);
+          boolean mayBeRaw = kind == ValueKind.UUID && cell.length() == Uuids.BYTES;
+          (mayBeRaw ? rawLikeText : invalid).add(code, cell);
+        }
       } else if (known.stream().noneMatch(f -> f.write(kind, id.get()).equals(cell))) {
         Form.of(kind, cell, id.get())
             .ifPresent(form -> groups.merge(form, new Group(1, id.get()), Group::plus));
@@ -151,6 +172,8 @@ final class KindAudit {
 
     synchronized void addAll(Misfits more) {
       more.groups.forEach((form, group) -> groups.merge(form, group, Group::plus));
+      invalid.addAll(more.invalid);
+      rawLikeText.addAll(more.rawLikeText);
       count += more.count;
       if (count <= MOST_STRAYS) {
         codes.addAll(more.codes);
@@ -254,7 +277,7 @@ final class KindAudit {
     }
   }
 
-  private static PermacodeException refusal(String reason) {
+  static PermacodeException refusal(String reason) {
     return PermacodeException.invalid(reason + " The dictionary is unchanged.");
   }
 }

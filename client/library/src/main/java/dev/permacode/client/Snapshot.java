@@ -74,6 +74,7 @@ public final class Snapshot {
    * This version, read with a run's own options. Unless they are exact, its {@link #bulkEncoder}
    * refuses a second spelling of the dictionary's ids. For a kind that is not the dictionary's, it
    * first reads the strings whose spellings are not known, since it would miss those in another.
+   * After any erasure such a kind needs exact options.
    */
   public Snapshot reading(Reading options) {
     return reading(options, this::shareIfAble);
@@ -92,7 +93,7 @@ public final class Snapshot {
         && lineage.contains(earlier.head)
         && known > surveyed(told)) {
       Spellings all = told.spellings().plus(kept.spellings().all());
-      state = new RuleState(told.rule(), told.revision(), all, known);
+      state = told.withSurvey(all, known);
     }
     return reading(options, unshared -> {});
   }
@@ -104,6 +105,10 @@ public final class Snapshot {
   private Snapshot reading(Reading options, Consumer<CatalogRequest.Survey> share) {
     if (state.rule().with(options).kind() != state.rule().kind()) {
       survey().ifPresent(share);
+      if (!options.exact() && state.spellingsToJudge().mayLackErased()) {
+        throw PermacodeException.invalid(
+            Ruling.ownKindAfterErasure(shardMap.spec.name(), options.kind()));
+      }
     }
     Snapshot changed = new Snapshot(shardMap, lookups, lineage, state, options);
     changed.check(changed.newIntake(false).tally());
@@ -130,7 +135,9 @@ public final class Snapshot {
     Rule rule = state.rule().withMaxNew(Rule.NO_LIMIT);
     return !Ruling.isFlood(cells.count(), count())
         && Stream.of(0, cells.count())
-            .map(added -> new Ruling(shardMap.spec.name(), rule, state.spellings(), tally, added))
+            .map(
+                added ->
+                    new Ruling(shardMap.spec.name(), rule, state.spellingsToJudge(), tally, added))
             .allMatch(ruling -> ruling.onLoad().isEmpty());
   }
 
@@ -147,7 +154,8 @@ public final class Snapshot {
   }
 
   private Optional<String> refusalOf(RowTally encoded) {
-    return new Ruling(shardMap.spec.name(), state.rule(), state.spellings(), encoded, 0).onEncode();
+    return new Ruling(shardMap.spec.name(), state.rule(), state.spellingsToJudge(), encoded, 0)
+        .onEncode();
   }
 
   private void surveyAndCheck(RowTally encoded) {
@@ -201,20 +209,10 @@ public final class Snapshot {
     Spellings news = before.rule().kindGiven() ? all.get().unquoted() : all.get();
     Spellings held = before.spellings().plus(news.all()).withScanned(count());
     if (endOfErased > before.surveyed()) {
-      held = held.plus(spellingsOfErased(endOfErased).all());
+      held = held.withErased();
     }
-    state = new RuleState(before.rule(), before.revision(), held, count());
+    state = before.withSurvey(held, count());
     return Optional.of(new CatalogRequest.Survey(shardMap.spec.id(), head, known, held));
-  }
-
-  /** An erasure since this snapshot was taken may have had them surveyed. */
-  private Spellings spellingsOfErased(long endOfErased) {
-    RuleState now =
-        shardMap
-            .context
-            .ask(new CatalogRequest.ListVersions(shardMap.spec.id(), version(), version(), ""))
-            .state();
-    return now.surveyed() >= endOfErased ? now.spellings() : Spellings.OF_ERASED_UNREAD;
   }
 
   /**

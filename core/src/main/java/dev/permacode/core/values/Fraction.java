@@ -40,7 +40,7 @@ public record Fraction(@Tag(1) long billionths) implements Serializable {
   }
 
   /** The least share of one digit that {@link #allows} so many. */
-  static Fraction roundedUp(long some, long all) {
+  public static Fraction roundedUp(long some, long all) {
     for (long step = 1; ; step *= 10) {
       for (int digit = 1; digit < 10; digit++) {
         if (new Fraction(digit * step).allows(some, all)) {

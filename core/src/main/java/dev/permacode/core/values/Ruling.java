@@ -33,6 +33,8 @@ public final class Ruling {
   private final List<Sighting> suspects;
 
   private final long added;
+
+  /** No message advises a kind that {@code alter} would refuse, or that the rows don't fit. */
   private final Predicate<ValueKind> canBeGiven;
 
   /**
@@ -41,18 +43,17 @@ public final class Ruling {
    * @param added the strings that the rows would add to it
    */
   public Ruling(String name, Rule rule, Spellings held, RowTally tally, long added) {
-    this(name, rule, held, tally, added, kind -> true);
+    this(name, rule, held, tally, added, kind -> !held.mayLackErased());
   }
 
-  /** The same, for a caller that knows to which kinds an alter would be refused. */
+  /** The same, for a caller that knows which kinds would find every erased id. */
   public Ruling(
       String name,
       Rule rule,
       Spellings held,
       RowTally tally,
       long added,
-      Predicate<ValueKind> canBeGiven) {
-    this.canBeGiven = canBeGiven;
+      Predicate<ValueKind> findsErased) {
     this.name = name;
     this.rule = rule;
     Spellings sealed = held.sealed();
@@ -60,6 +61,7 @@ public final class Ruling {
     this.added = added;
     this.tally = tally;
     Spellings both = held.plus(tally.spellings()).sealed();
+    this.canBeGiven = kind -> findsErased.test(kind) && both.fit(kind, rule.nulls());
     this.all = tally.isScanned() ? both.withoutRare(held.scanned() + added) : both;
     this.suspects =
         tally.sightings().stream()
@@ -138,14 +140,18 @@ public final class Ruling {
 
   private Optional<String> erasedUnread() {
     return tally.readAs().isEmpty()
-            || !held.all().contains(Spelling.ERASED_UNREAD)
+            || !held.mayLackErased()
             || tally.sightings().stream().allMatch(Sighting::excused)
         ? Optional.empty()
-        : say(
-            "Values were erased from '%s' before their spelling was recorded, so --as %s could miss"
-                + " one or give it a second code. Give the ids in the spelling that is held, without"
-                + " --as. If every erased id was spelled as --as would write it, add --exact.",
-            name, tally.readAs().get(0));
+        : Optional.of(ownKindAfterErasure(name, tally.readAs().get(0)));
+  }
+
+  /** Why a run that is not exact can't read the dictionary's bytes as a kind of its own. */
+  public static String ownKindAfterErasure(String name, ValueKind kind) {
+    return ("Values have been erased from '%s', and their spellings can't be read, so --as %s could"
+            + " miss one or give it a second code. Give the ids in the spelling that is held,"
+            + " without --as. If every erased id was spelled as --as would write it, add --exact.")
+        .formatted(name, kind);
   }
 
   private Optional<String> invalidRows() {
@@ -238,9 +244,11 @@ public final class Ruling {
             found ->
                 say(
                     "%s is an integer in scientific notation, and in plain digits it would get a"
-                        + " second code. To read every spelling as one id, %s. If each spelling is"
+                        + " second code. %s If each spelling is"
                         + " an id of its own, %s.",
-                    theValue(found.example()), run("--as integer"), run("--as bytes")));
+                    theValue(found.example()),
+                    adviceOnOneId(ValueKind.INTEGER),
+                    run("--as bytes")));
   }
 
   /** No kind reads both, so this comes before any advice to give one. */
@@ -299,16 +307,18 @@ public final class Ruling {
             theValue(suspects.get(i).example()),
             spelling.readableBy(tally.spellings()),
             whoHas(rival.get()),
-            all.all().contains(Spelling.UNREAD_PADDING)
-                    || spelling.kind() == ValueKind.BYTES
-                    || rival.get().kind() == ValueKind.BYTES
-                    || !canBeGiven.test(spelling.kind())
-                ? "Correct the input."
-                : "To read every spelling as one id, " + run("--as " + spelling.kind()) + ".",
+            adviceOnOneId(
+                rival.get().kind() == ValueKind.BYTES ? ValueKind.BYTES : spelling.kind()),
             run("--as bytes"));
       }
     }
     return Optional.empty();
+  }
+
+  private String adviceOnOneId(ValueKind kind) {
+    return kind != ValueKind.BYTES && canBeGiven.test(kind)
+        ? "To read every spelling as one id, " + run("--as " + kind) + "."
+        : "Correct the input.";
   }
 
   private Stream<Sighting> suspects(Style style) {

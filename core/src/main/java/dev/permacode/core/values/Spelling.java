@@ -23,7 +23,7 @@ public record Spelling(
   /** Of an id whose padding is invisible or inside quotes, so that no kind reads it. */
   static final Spelling UNREAD_PADDING = new Spelling(Family.TEXT, Style.MANY, 88, "");
 
-  /** Of a value that was erased before its spelling was recorded, and so may have had any. */
+  /** Of a value that was erased, and so may have had any spelling. */
   static final Spelling ERASED_UNREAD = new Spelling(Family.TEXT, Style.MANY, 87, "");
 
   /** Every value has it. Its size rises when the scan learns new spellings. */
@@ -293,6 +293,31 @@ public record Spelling(
       case UUID -> ValueKind.UUID;
       case INTEGER -> ValueKind.INTEGER;
       default -> ValueKind.BYTES;
+    };
+  }
+
+  /**
+   * Whether some value with this spelling can't be read as the kind, which is UUID or integer. A
+   * value of 32 decimal digits is both, and has spellings of both.
+   */
+  boolean showsOtherThan(ValueKind kind) {
+    if (style.compareTo(Style.UNSEEN) >= 0 && style.compareTo(Style.PERCENT_ENCODED) <= 0) {
+      return aspect() != Aspect.RANGE;
+    }
+    boolean isOfUuids = kind == ValueKind.UUID;
+    return switch (family) {
+      case TEXT ->
+          style == Style.WORD
+              || style == Style.NOT_A_WORD
+              || equals(UNREAD_PADDING)
+              || (style == Style.BINARY && !(isOfUuids && size == Uuids.BYTES));
+      case UUID ->
+          !isOfUuids && (aspect() == Aspect.CASE || style == Style.HYPHENS || style == Style.RAW);
+      case INTEGER ->
+          style == Style.ROUNDED
+              || (isOfUuids && aspect() == Aspect.ZEROS && size != 2 * Uuids.BYTES);
+      case HEX -> !isOfUuids || size != 2 * Uuids.BYTES;
+      case NUMBERED, EMAIL -> true;
     };
   }
 

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  */
 public record Spellings(@Tag(1) List<Spelling> all) {
   public static final Spellings NONE = new Spellings(List.of());
-  public static final Spellings OF_ERASED_UNREAD = new Spellings(List.of(Spelling.ERASED_UNREAD));
 
   /** Of mixed lengths: about as many as show every level of one. */
   private static final int FEWEST_RAW_IDS = 6;
@@ -69,6 +68,26 @@ public record Spellings(@Tag(1) List<Spelling> all) {
 
   public Spellings plus(List<Spelling> more) {
     return new Spellings(Stream.concat(all.stream(), more.stream()).toList());
+  }
+
+  /** With the sign of an erased value, whose spelling is unknown. */
+  public Spellings withErased() {
+    return plus(List.of(Spelling.ERASED_UNREAD));
+  }
+
+  /** Whether an erased value may have had a spelling that is not among these. */
+  public boolean mayLackErased() {
+    return all.contains(Spelling.ERASED_UNREAD);
+  }
+
+  /** Whether each value that has these spellings is of the kind, or one of the nulls. */
+  boolean fit(ValueKind kind, List<String> nulls) {
+    return all.stream()
+        .noneMatch(
+            each ->
+                each.style() == Style.NULL_MARKER
+                    ? !nulls.contains(each.text())
+                    : each.showsOtherThan(kind));
   }
 
   /**
@@ -143,8 +162,7 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     }
     Form form =
         new Form("", after, digits, own.stream().anyMatch(each -> each.style() == Style.UPPER), 0);
-    return !all.contains(Spelling.ERASED_UNREAD)
-            && own.stream().allMatch(each -> each.isWrittenBy(form))
+    return !mayLackErased() && own.stream().allMatch(each -> each.isWrittenBy(form))
         ? Optional.of(form)
         : Optional.empty();
   }

@@ -21,7 +21,6 @@ import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.RuleRecord;
-import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -74,7 +73,7 @@ class ErasedIdsTest {
     "INTEGER, 42.0, 7.0",
     "UUID, 0000000a-aaaa-4bbb-8ccc-dddddddddddd, 00000001-1111-4111-8111-111111111111",
     "UUID, 0000000A-AAAA-4BBB-8CCC-DDDDDDDDDDDD, 00000001-1111-4111-8111-111111111111",
-    "UUID, 0000000AAAAA4BBB8CCCDDDDDDDDDDDD, nobody"
+    "UUID, 0000000AAAAA4BBB8CCCDDDDDDDDDDDD, 00000001111141118111111111111111"
   })
   void aKindTakesTheSpellingThatLoadsHaveRecorded(ValueKind kind, String erased, String kept) {
     Dictionary ids = holding(Rule.DEFAULT, erased, kept);
@@ -131,7 +130,7 @@ class ErasedIdsTest {
   }
 
   @Test
-  void aRunsOwnKindIsRefusedIfAnOldSurveyPassedOverAnErasedId() throws Exception {
+  void aRunsOwnKindIsRefusedIfAnOldSurveyPassedOverAnErasedId() {
     // 0.5.0 reported both strings as scanned, with only the spelling of the one that was left.
     Dictionary plain = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "54321", "12345");
     erase(plain.latest(), "54321");
@@ -145,9 +144,9 @@ class ErasedIdsTest {
     LoadOptions asInteger =
         LoadOptions.defaults().withReading(Reading.DEFAULT.withKind(ValueKind.INTEGER));
 
-    KnownIssue.expectFailure(
-        "old-survey-hides-an-erased-spelling",
-        () -> assertThatThrownBy(() -> ids.load(asInteger, of("00042"))));
+    assertThatThrownBy(() -> ids.load(asInteger, of("00042"))).hasMessageContaining("--exact");
+    assertThatThrownBy(() -> ids.latest().reading(asInteger.reading()))
+        .hasMessageContaining("--exact");
   }
 
   @Test
@@ -177,14 +176,18 @@ class ErasedIdsTest {
   }
 
   @Test
-  void anErasureOfIdsInTheStandardSpellingLeavesARunItsOwnKind() {
+  void anErasureOfIdsInTheStandardSpellingLeavesAnExactRunItsOwnKind() {
     Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "42", "12345");
     Snapshot before = ids.latest();
     Codes code = erase(ids.latest(), "42");
-    Reading integers = Reading.DEFAULT.withKind(ValueKind.INTEGER);
+    Reading integers = Reading.EXACT.withKind(ValueKind.INTEGER);
 
     before.reading(integers);
 
+    assertThatThrownBy(
+            () ->
+                ids.load(LoadOptions.defaults().withReading(integers.withExact(false)), of("042")))
+        .hasMessageContaining("add --exact");
     assertThat(ids.load(LoadOptions.defaults().withReading(integers), of("042")).codes().array())
         .isEqualTo(code.array());
   }
@@ -208,7 +211,7 @@ class ErasedIdsTest {
   void aSurveyAfterTheErasureProvesNothing() {
     Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "42", "12345");
     erase(ids.latest(), "42");
-    ids.latest().reading(Reading.DEFAULT.withKind(ValueKind.INTEGER));
+    ids.latest().reading(Reading.EXACT.withKind(ValueKind.INTEGER));
 
     assertThatThrownBy(() -> ids.alter(ValueKind.INTEGER)).hasMessageContaining("erased");
   }

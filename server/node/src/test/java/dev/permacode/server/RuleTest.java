@@ -437,7 +437,7 @@ class RuleTest {
   void aKindKeepsTheSpellingThatIsHeld() {
     Dictionary users = create(Rule.DEFAULT);
     long code = users.load(of(upper(1), "junk")).codes().get(0);
-    users.alter(ValueKind.UUID);
+    users.alter(rule -> rule.withKind(ValueKind.UUID).withMaxInvalid(Fraction.parse("50%")));
     Codes codes = users.load(of(lower(1), lower(2))).codes();
     assertThat(codes.array()).containsExactly(code, 3);
     assertThat(users.latest().decode(codes).text(1)).isEqualTo(upper(2));

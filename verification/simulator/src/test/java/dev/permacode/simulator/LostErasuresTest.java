@@ -10,6 +10,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.Frame;
@@ -167,17 +168,23 @@ class LostErasuresTest extends OperatedCluster {
     assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it)).isCompletedExceptionally());
   }
 
+  private static Rule alterToIntegers(Permacode client) {
+    return client
+        .dictionary(IDS)
+        .alter(rule -> rule.withKind(ValueKind.INTEGER).withNulls(List.of("ann", "bob")));
+  }
+
   @Test
   void aLostAlterCanBeRepeatedWhileAnErasureIsLostToo() {
     run(it -> it.dictionary(IDS).alter(ValueKind.BYTES));
     load(IDS, "+42");
     load(IDS, "7");
     List<Drive.Image> old = scene.copyDisks();
-    run(it -> it.dictionary(IDS).alter(ValueKind.INTEGER));
+    call(LostErasuresTest::alterToIntegers);
     erase("7");
     restore(old);
 
-    run(it -> it.dictionary(IDS).alter(ValueKind.INTEGER));
+    call(LostErasuresTest::alterToIntegers);
 
     failure(Kind.HALTED, LostErasuresTest::decodeAnn);
     call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(4), false));
@@ -189,7 +196,7 @@ class LostErasuresTest extends OperatedCluster {
     run(it -> it.dictionary(IDS).alter(ValueKind.BYTES));
     load(IDS, "+42");
     load(IDS, "7");
-    run(it -> it.dictionary(IDS).alter(ValueKind.INTEGER));
+    call(LostErasuresTest::alterToIntegers);
     long version = call(it -> it.dictionary(IDS).latest().version());
     List<Drive.Image> old = scene.copyDisks();
     erase("7");

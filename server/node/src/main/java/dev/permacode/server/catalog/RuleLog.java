@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** The rules for values that a dictionary has had, and the spellings that it holds. */
 final class RuleLog {
@@ -32,8 +33,15 @@ final class RuleLog {
   private long erasedMillis;
   Optional<StoredAlteredRule> restored = Optional.empty();
 
+  private final BooleanSupplier hasErasures;
+
+  RuleLog(BooleanSupplier hasErasures) {
+    this.hasErasures = hasErasures;
+  }
+
   RuleState now() {
-    return new RuleState(rules.lastEntry().getValue(), revision, spellings, surveyed);
+    return new RuleState(
+        rules.lastEntry().getValue(), revision, spellings, surveyed, hasErasures.getAsBoolean());
   }
 
   /** With the rule that the version was committed under. */

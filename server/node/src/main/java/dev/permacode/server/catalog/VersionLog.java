@@ -35,7 +35,7 @@ final class VersionLog {
 
   private static final int SIZES_KEPT = 49;
 
-  final RuleLog rules = new RuleLog();
+  final RuleLog rules = new RuleLog(() -> !this.erasures.isEmpty());
   final SealedRecords sealed;
 
   private final DictionarySpec spec;

@@ -48,7 +48,7 @@ record Conditions(
   Optional<String> refusal(long added, CommitTerms terms) {
     boolean needsSpellings = !state.rule().kindGiven() || !tally.readAs().isEmpty();
     Ruling verdict =
-        new Ruling(spec.name(), state.rule(), state.spellings(), tally, added, canBeGiven);
+        new Ruling(spec.name(), state.rule(), state.spellingsToJudge(), tally, added, canBeGiven);
     long known =
         verdict.needsEveryScan()
             ? Math.min(state.surveyed(), state.spellings().scanned())

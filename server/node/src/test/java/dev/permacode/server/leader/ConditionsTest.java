@@ -35,7 +35,12 @@ class ConditionsTest {
     Spellings held = new Spellings(tally("ann").spellings()).withScanned(scanned);
     Lineage lineage = new Lineage(new Head(2, 2, 7, 0), List.of(), List.of());
     return new Conditions(
-            SPEC, lineage, new RuleState(Rule.DEFAULT, 0, held, 2), 0, _ -> true, tally(value))
+            SPEC,
+            lineage,
+            new RuleState(Rule.DEFAULT, 0, held, 2, false),
+            0,
+            _ -> true,
+            tally(value))
         .refusal(1, CommitTerms.NONE);
   }
 

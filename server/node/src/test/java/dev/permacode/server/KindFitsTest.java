@@ -1,0 +1,114 @@
+package dev.permacode.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Fraction;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A dictionary is neither given nor advised a kind under which a held string has no code. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class KindFitsTest {
+  private static final String LOWER = "0000000a-aaaa-4bbb-8ccc-dddddddddddd";
+  private static final String UPPER = "0000000B-AAAA-4BBB-8CCC-DDDDDDDDDDDD";
+
+  private LocalNodes nodes;
+
+  @BeforeAll
+  void start(@TempDir Path folder) {
+    nodes = new LocalNodes(folder, 1);
+  }
+
+  @AfterAll
+  void stop() {
+    nodes.close();
+  }
+
+  private Dictionary holding(List<String> cells) {
+    DictionaryOptions options = DictionaryOptions.defaults().withReplicas(1).withShards(1);
+    Dictionary dictionary = nodes.client().create(LoadOptions.defaults().id(), options);
+    dictionary.load(LoadOptions.defaults().withReading(Reading.EXACT), Strings.of(cells));
+    return dictionary;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INTEGER, 007, 7, Spring Sale",
+    "INTEGER, 007, 7, Promo_1",
+    "INTEGER, 007, 7, 1.5",
+    "INTEGER, 007, 7, deadbeef01",
+    "INTEGER, 007, 7, NULL",
+    "INTEGER, 007, 7, " + LOWER,
+    "INTEGER, 12, 1.2345678e+07, guest",
+    "UUID, " + LOWER + ", " + UPPER + ", guest",
+    "UUID, " + LOWER + ", " + UPPER + ", 12345",
+    "UUID, " + LOWER + ", " + UPPER + ", Spring Sale 2024"
+  })
+  void oneStringOfAnotherKindEndsTheAdviceAndRefusesTheAlter(
+      ValueKind kind, String id, String respelled, String other) {
+    Strings next = Strings.of(List.of(respelled));
+    assertThatThrownBy(() -> holding(List.of(id)).load(next)).hasMessageContaining("--as " + kind);
+    Dictionary mixed = holding(List.of(id, other));
+
+    assertThatThrownBy(() -> mixed.load(next))
+        .hasMessageContaining("--as bytes")
+        .hasMessageNotContaining("--as " + kind);
+    assertThatThrownBy(() -> mixed.alter(kind))
+        .hasMessageContainingAll("1 of the 2 strings", other, "--null", "unchanged");
+    assertThat(mixed.latest().find(Strings.of(List.of(other))).has(0)).isTrue();
+
+    mixed.alter(rule -> rule.withKind(kind).withNulls(List.of(other)));
+    mixed.load(next);
+  }
+
+  @Test
+  void noKindIsAdvisedThatTheRowsDoNotFit() {
+    Dictionary campaigns = holding(List.of("007"));
+
+    assertThatThrownBy(() -> campaigns.load(Strings.of(List.of("7", "Spring Sale"))))
+        .hasMessageNotContaining("--as integer");
+  }
+
+  @Test
+  void junkIsGivenUpOnlyWithinTheShareThatMayBeInvalid() {
+    Dictionary ids =
+        holding(
+            Stream.concat(
+                    IntStream.range(0, 990).mapToObj(Integer::toString),
+                    IntStream.range(0, 10).mapToObj(i -> "test user " + i))
+                .toList());
+
+    assertThatThrownBy(
+            () ->
+                ids.alter(
+                    rule ->
+                        rule.withKind(ValueKind.INTEGER).withMaxInvalid(Fraction.parse("0.5%"))))
+        .hasMessageContainingAll("10 of the 1,000 strings", "--max-invalid");
+    ids.alter(rule -> rule.withKind(ValueKind.INTEGER).withMaxInvalid(Fraction.parse("1%")));
+  }
+
+  @Test
+  void noWayIsOfferedToGiveUpADictionaryOfNames() {
+    Dictionary names = holding(IntStream.range(0, 100).mapToObj(i -> "Sale " + i).toList());
+
+    assertThatThrownBy(() -> names.alter(ValueKind.INTEGER))
+        .hasMessageContaining("--as bytes")
+        .hasMessageNotContainingAny("--null", "--max-invalid");
+  }
+}

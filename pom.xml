@@ -133,6 +133,16 @@
           <artifactId>maven-help-plugin</artifactId>
           <version>3.5.1</version>
         </plugin>
+        <!-- bin/release lists the libraries that it ships. The groups left out are the test kit's. -->
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>license-maven-plugin</artifactId>
+          <version>2.7.0</version>
+          <configuration>
+            <excludedScopes>test,provided</excludedScopes>
+            <excludedGroups>dev.permacode|org.junit|org.assertj|org.opentest4j|org.apiguardian|net.bytebuddy</excludedGroups>
+          </configuration>
+        </plugin>
         <plugin>
           <artifactId>maven-shade-plugin</artifactId>
           <version>3.6.2</version>

@@ -95,6 +95,16 @@ final class ReleaseTest {
   }
 
   @Test
+  void itHasTheNoticesOfItsLibraries() throws Exception {
+    assertThat(home.resolve("notices/THIRD-PARTY.txt"))
+        .content()
+        .contains("io.netty:netty-handler", "info.picocli", "software.amazon.awssdk:s3", "io.grpc")
+        .doesNotContain("junit", "org.apache.spark");
+    assertThat(tool("find", home.resolve("notices"), "-name", "NOTICE*"))
+        .contains("commons-compress", "jackson-core", "sdk-core");
+  }
+
+  @Test
   void itRunsOnItsOwnJava() throws Exception {
     assertThat(cli.with("PERMACODE_JAVA_OPTS", "-XshowSettings:properties").run("--version").err())
         .contains("java.home = " + home + "/runtime-");

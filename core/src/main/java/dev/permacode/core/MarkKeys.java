@@ -17,14 +17,6 @@ public final class MarkKeys {
   /** In a mark whose version is not known either. With the size 0 it would be version 0's. */
   public static final long UNKNOWN_SIZE = Long.MAX_VALUE;
 
-  /**
-   * The logs of Delta, Hudi and a Spark stream's sink. These tables keep one schema, and write it
-   * into files of any codes. So below a folder with such a log, a mark that is only in a file's
-   * schema vouches for no code.
-   */
-  public static final List<String> LOGS_OF_TABLES =
-      List.of("_delta_log", ".hoodie", "_spark_metadata");
-
   private MarkKeys() {}
 
   /** In the metadata of the whole table. */

@@ -29,7 +29,8 @@ import picocli.CommandLine.Option;
 /** Which of the files in a command's PATHs are read. */
 final class PathOptions {
   static final String STANDARD_STREAM = "-";
-  static final String PATH_HELP = "A file or folder, local or s3://, or - for standard input.";
+  static final String PATH_HELP =
+      "A file, folder or quoted pattern, local or s3://, or - for standard input.";
   static final String FORMAT_HELP =
       "Such as csv, jsonl.gz or parquet, for standard input (default: txt) and files with no known ending. With neither, it overrules the names.";
 

@@ -1,16 +1,20 @@
 package dev.permacode.spark;
 
-import dev.permacode.core.MarkKeys;
+import dev.permacode.core.TableSigns;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.security.AccessControlException;
 
-/** Finds the {@linkplain MarkKeys#LOGS_OF_TABLES log of a table} above files. For one thread. */
+/** Finds the {@linkplain TableSigns log of a table} above files, through Hadoop. For one thread. */
 final class TableLogs {
   private final Configuration hadoop;
   private final Map<Path, Optional<Path>> byFolder = new HashMap<>();
@@ -34,16 +38,25 @@ final class TableLogs {
 
   private Optional<Path> inOrAbove(Path folder) throws IOException {
     try {
-      for (String name : MarkKeys.LOGS_OF_TABLES) {
-        Path log = new Path(folder, name);
-        if (log.getFileSystem(hadoop).exists(log)) {
-          return Optional.of(log);
+      FileSystem system = folder.getFileSystem(hadoop);
+      List<String> names = new ArrayList<>();
+      for (String name : TableSigns.NAMES_OF_LOGS) {
+        if (system.exists(new Path(folder, name))) {
+          names.add(name);
         }
       }
+      Optional<TableSigns.Sign> log =
+          TableSigns.among(names, name -> namesIn(system, new Path(folder, name)));
+      if (log.isPresent()) {
+        return Optional.of(new Path(folder, log.get().name()));
+      }
     } catch (AccessDeniedException | AccessControlException aboveThisUsersFolders) {
-      // A table's readers can read its log.
-      return Optional.empty();
+      // A table's readers can read its log, so there is none here.
     }
     return above(folder);
+  }
+
+  private static List<String> namesIn(FileSystem system, Path folder) throws IOException {
+    return Stream.of(system.listStatus(folder)).map(entry -> entry.getPath().getName()).toList();
   }
 }

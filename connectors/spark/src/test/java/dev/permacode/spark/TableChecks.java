@@ -49,7 +49,7 @@ class TableChecks extends MarkChecks {
     return Path.of(URI.create(files.get(0).getString(0)).getPath());
   }
 
-  /** By Spark and by the command, which then take it on the user's word. */
+  /** Spark then takes it on the user's word. The command does only if it is out of its table. */
   private void assertFileVouchesForNothing(Path file, String inSpark, String byCommand)
       throws Exception {
     Dataset<Row> asParquet = spark.read().parquet(file.toString());
@@ -58,7 +58,7 @@ class TableChecks extends MarkChecks {
     assertUnverified(asParquet, inSpark);
     assertUnverified(copied(asParquet), ".parquet");
     assertThat(command(1, "decode", plain.name(), file, "--column", "id_code", "--out", out))
-        .contains(byCommand, "--assume-same");
+        .contains(byCommand);
   }
 
   @Test
@@ -69,9 +69,9 @@ class TableChecks extends MarkChecks {
     Path file = compactDelta(table);
 
     assertUnverified(readDelta(table), "DeltaParquetFileFormat");
-    assertFileVouchesForNothing(file, "_delta_log", "vouches for no code");
+    assertFileVouchesForNothing(file, "_delta_log", "is a Delta table");
     Path takenOut = Files.copy(file, folder.resolve("taken-out.parquet"));
-    assertFileVouchesForNothing(takenOut, "vouches for no code", "vouches for no code");
+    assertFileVouchesForNothing(takenOut, "vouches for no code", "--assume-same");
   }
 
   /** As with a table that an earlier release began, its schema has the first hour's good mark. */
@@ -85,7 +85,7 @@ class TableChecks extends MarkChecks {
 
     assertUnverified(readDelta(table), "DeltaParquetFileFormat");
     assertUnverified(copied(readDelta(table)), "vouches for no code");
-    assertFileVouchesForNothing(file, "_delta_log", "vouches for no code");
+    assertFileVouchesForNothing(file, "_delta_log", "is a Delta table");
   }
 
   @Test
@@ -105,7 +105,7 @@ class TableChecks extends MarkChecks {
         0,
         "decode",
         plain.name(),
-        file,
+        Files.copy(file, folder.resolve("taken-out.parquet")),
         "--column",
         "id_code",
         "--out",
@@ -150,7 +150,7 @@ class TableChecks extends MarkChecks {
     Path file = compactIceberg(table);
 
     assertUnverified(spark.table(table), table);
-    assertFileVouchesForNothing(file, "has no mark", "no mark");
+    assertFileVouchesForNothing(file, "has no mark", "is an Iceberg table");
   }
 
   @Test

@@ -27,7 +27,6 @@ public final class Source {
   private final String name;
   private final Location.Status firstSeen;
   private final BlockChecksums blocks;
-  private final TableFolders tables;
   private @Nullable Object lastQuestion;
   private List<Range> lastAnswer = List.of();
 
@@ -37,13 +36,11 @@ public final class Source {
 
   /** Its format and its messages go by the name, which need not be the location's. */
   public Source(Location location, String name) {
-    this(location, name, null, new TableFolders());
+    this(location, name, null);
   }
 
   /** With what a listing has said of it, if one has. */
-  public Source(
-      Location location, String name, Location.@Nullable Status listed, TableFolders tables) {
-    this.tables = tables;
+  public Source(Location location, String name, Location.@Nullable Status listed) {
     this.location = location;
     this.name = name;
     firstSeen = listed == null ? status() : listed;
@@ -59,15 +56,6 @@ public final class Source {
 
   public String name() {
     return name;
-  }
-
-  /** Whether it is below the log of a table that gives one mark to all of its files. */
-  public boolean isInATable() {
-    try {
-      return tables.include(location.real().parent());
-    } catch (IOException e) {
-      throw unreadable(e);
-    }
   }
 
   public Location.Status firstSeen() {

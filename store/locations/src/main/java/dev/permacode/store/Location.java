@@ -102,16 +102,6 @@ public interface Location {
     return aliases();
   }
 
-  /** What this stands for, if it is a pattern. A shell has expanded those of local paths. */
-  default List<Location> matches() throws IOException {
-    return List.of(this);
-  }
-
-  /** Whether an entry of that name matches this pattern's last name. */
-  default boolean admits(String name) {
-    return name.equals(name());
-  }
-
   /** Null if nothing is here. */
   @Nullable Status status() throws IOException;
 

@@ -1,19 +1,28 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.store.Location;
+import java.io.IOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What a name says about whether a file or folder is data. */
 public final class FileNames {
-  /** The files that programs are known to leave beside data. */
+  /** The files that are known to be no data. No other file with bytes is passed over unasked. */
   private static final Pattern LEFTOVER_FILE =
       anyOf(
           // Hadoop, Hive and Spark
           "_SUCCESS.*|_(common_)?metadata|.*(\\.crc|_\\$folder\\$)",
+          "\\.pig_(header|schema)",
+          // Flags and notes
+          "[._](?i:done|ready|completed?|finished|keep|readme(\\.md)?)",
+          // Version control
+          "\\.(git|hg|dvc|docker)ignore|\\.git(keep|attributes|modules)|\\.editorconfig|\\.env",
           // Desktops and editors
+          "\\..*\\.sw[nop]|\\.directory|\\.localized",
           "\\.DS_Store|\\._.*|Thumbs\\.db|desktop\\.ini|.*~|\\.#.*|\\.~lock\\..*");
 
   /** The same, where they may be folders too. */
@@ -23,15 +32,17 @@ public final class FileNames {
           "lost\\+found|\\.nfs\\p{XDigit}+|\\.fuse_hidden.*",
           "\\.snapshots?|\\.zfs|\\.Trash.*|\\.fseventsd|\\.Spotlight-V100",
           // Desktops, editors and version control
-          "__MACOSX|\\.ipynb_checkpoints|__pycache__|\\.idea|\\.vscode|\\.git|\\.hg|\\.svn|\\.dvc");
+          "__MACOSX|\\.ipynb_checkpoints|__pycache__|\\.idea|\\.vscode|\\.git|\\.hg|\\.svn|\\.dvc",
+          "\\.github|\\.venv|\\.(mypy|pytest|ruff)_cache|\\.stfolder");
 
   /** Where programs keep data until it is whole, and how they say that it never will be. */
   private static final Pattern UNFINISHED =
       anyOf(
-          // Hadoop, Hive, Impala, Spark and Flink
+          // Hadoop, Hive, Impala, Spark, Flink and Beam
           "_temporary|__magic.*|_tmp\\..*|_task_tmp\\..*|\\.hive-staging.*|\\.spark-staging.*",
           "[._]impala_insert_staging|.*\\._COPYING_|\\..*\\.(inprogress|pending)\\b.*",
-          "_FAILURE|_FAILED",
+          "\\.temp-beam.*",
+          String.join("|", Staging.FAILURES),
           // Copies and downloads. A name with = in it is a partition's.
           "[^=]*\\.[^=]*\\.(tmp|temp|part|partial|filepart|crdownload)|\\.~tmp~",
           "[^=]*_\\.gstmp");
@@ -44,6 +55,9 @@ public final class FileNames {
 
   /** What rsync calls a file while it copies it. */
   private static final Pattern RSYNC = Pattern.compile("\\.(.+)\\.\\p{Alnum}{6}");
+
+  /** What a listing puts in the place of a byte that is not UTF-8. */
+  private static final String UNDECODED = "\uFFFD";
 
   private FileNames() {}
 
@@ -62,6 +76,10 @@ public final class FileNames {
     return !isOrdinary(name) && (isLeftoverFolder(name) || LEFTOVER_FILE.matcher(name).matches());
   }
 
+  static boolean isLeftover(String name, Location.Status status) {
+    return status.kind() == Location.Kind.FOLDER ? isLeftoverFolder(name) : isLeftover(name);
+  }
+
   /** A partition's name ends in a value, which may look like anything: {@code page=/~}. */
   static boolean isLeftoverFolder(String name) {
     return OutputFolder.isBookkeeping(name) || LEFTOVER.matcher(name).matches();
@@ -76,6 +94,14 @@ public final class FileNames {
   private static boolean wrapsData(Pattern copying, String name) {
     Matcher copy = copying.matcher(name);
     return copy.matches() && hasKnownEnding(copy.group(1));
+  }
+
+  /** Refuses an entry whose name a listing could not decode. */
+  static void checkDecoded(Location folder, String name) throws IOException {
+    if (name.contains(UNDECODED) && folder.resolve(name).status() == null) {
+      throw PermacodeException.invalid(
+          folder.resolve(name) + " has a name that is not UTF-8. Rename it, as convmv does.");
+    }
   }
 
   /** The name that {@code a.csv.part} and its like will have. Any other stays as it is. */

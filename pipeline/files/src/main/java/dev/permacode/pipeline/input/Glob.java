@@ -1,125 +1,134 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.core.TableSigns;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/** A pattern that the command has expanded itself, so that {@link Globs} has nothing to guess. */
-final class Glob {
-  private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+/**
+ * A pattern that the command has expanded itself, on a disk or in S3. It keeps what it saw in every
+ * folder that it looked in, for {@link GlobCheck}. So {@link Globs} has nothing to guess.
+ */
+public final class Glob {
+  /**
+   * A folder that it has looked in.
+   *
+   * @param rest the names of the pattern that are still to be matched, from this folder down
+   * @param signs those of its entries that may tell of a table, a job or hidden data
+   */
+  record Folder(
+      Location location,
+      List<NamePattern> rest,
+      SortedMap<String, Location.Status> signs,
+      boolean hasMatch) {
+    boolean isLast() {
+      return rest.size() == 1;
+    }
+
+    boolean isAnOutput() {
+      return signs.keySet().stream().anyMatch(OutputFolder::isBookkeeping);
+    }
+  }
+
+  private static final Set<String> NO_ENTRIES = Set.of(".", "..");
 
   private final Location pattern;
-  private final Selection selection;
+  private final Hidden hidden;
 
-  /** Those that its last name is looked for in. */
-  final List<Location> folders;
+  /** In order, with their statuses. */
+  final Map<Location, Location.Status> matches = new LinkedHashMap<>();
 
-  private Glob(Location pattern, Selection selection) throws IOException {
+  /** Each comes after those below it, so the first that it looked in is the last. */
+  final List<Folder> folders = new ArrayList<>();
+
+  private Glob(Location pattern, Hidden hidden) {
     this.pattern = pattern;
-    this.selection = selection;
-    folders = foldersOf(Objects.requireNonNull(pattern.parent()));
+    this.hidden = hidden;
   }
 
-  static List<Glob> in(Selection selection) throws IOException {
-    List<Glob> globs = new ArrayList<>();
-    for (Location pattern : selection.patterns()) {
-      globs.add(new Glob(pattern, selection));
+  /** Null if the path is no pattern. What exists as it is spelled stands for itself. */
+  static @Nullable Glob expand(Location path, Hidden hidden) throws IOException {
+    List<String> names = new ArrayList<>();
+    Location top = path;
+    while (NamePattern.hasWildcard(top.toString()) && top.status() == null) {
+      names.addFirst(top.name());
+      top = Objects.requireNonNull(top.parent());
     }
-    return globs;
-  }
-
-  private static List<Location> foldersOf(Location pattern) throws IOException {
-    List<Location> folders = new ArrayList<>();
-    for (Location match : pattern.matches()) {
-      if (match.equals(pattern)
-          || (!OutputFolder.isInRecords(match.resolve("_")) && match.isFolder())) {
-        folders.add(match);
-      }
+    if (names.stream().noneMatch(NamePattern::hasWildcard)) {
+      return null;
     }
-    return folders;
+    Glob glob = new Glob(path, hidden);
+    glob.lookIn(top, names.stream().map(NamePattern::of).toList());
+    return glob;
   }
 
-  /** Refuses a pattern that would match files which are still arriving. */
-  static void checkNoneStaged(Location pattern, List<Location> matches, Staging staging)
-      throws IOException {
-    Set<Location> read = matches.stream().map(Location::parent).collect(Collectors.toSet());
-    List<Location> rest = new ArrayList<>();
-    for (Location each = pattern;
-        WILDCARD.matcher(each.toString()).find() || each.name().contains("="); ) {
-      rest.addFirst(each);
-      each = Objects.requireNonNull(each.parent());
-      for (Location folder : foldersOf(each)) {
-        Location sign = staging.stagedFor(folder.real(), rest);
-        if (sign == null && rest.size() == 1 && !read.contains(folder)) {
-          Location job = staging.firstJobIn(folder.real(), pattern);
-          sign = job == null ? beingCopied(folder, pattern) : job;
-        }
-        if (sign != null) {
-          throw Staging.arriving(sign);
-        }
-      }
+  public Location pattern() {
+    return pattern;
+  }
+
+  private void lookIn(Location folder, List<NamePattern> rest) throws IOException {
+    NamePattern next = rest.getFirst();
+    List<NamePattern> below = rest.subList(1, rest.size());
+    if (NO_ENTRIES.contains(next.text()) && !below.isEmpty()) {
+      lookIn(folder.resolve(next.text()), below);
+      return;
     }
-  }
-
-  private static @Nullable Location beingCopied(Location folder, Location pattern)
-      throws IOException {
-    return Denials.ask(pattern, folder::names, Set.<String>of()).stream()
-        .filter(name -> !FileNames.onceWhole(name).equals(name))
-        .filter(name -> pattern.admits(FileNames.onceWhole(name)))
-        .findFirst()
-        .map(folder::resolve)
-        .orElse(null);
-  }
-
-  Set<Location> matches() {
-    Set<Location> parents = Set.copyOf(folders);
-    return selection.paths().stream()
-        .filter(
-            path ->
-                path.parent() != null
-                    && parents.contains(path.parent())
-                    && pattern.admits(path.name()))
-        .collect(Collectors.toSet());
-  }
-
-  /** Refuses it if it passes over an unfinished job, or a restated one. */
-  void checkNoneSkipped(Predicate<Unfinished> isAwaited) throws IOException {
-    Set<Location> matches = matches();
-    Set<Location> read = matches.stream().map(Location::parent).collect(Collectors.toSet());
-    List<Location> skipped = new ArrayList<>(folders);
-    skipped.removeAll(read);
-    for (Location folder : folders) {
-      Globs.checkNoneRenamed(
-          folder,
-          folder.names(),
-          name -> !pattern.admits(name) && !selection.paths().contains(folder.resolve(name)),
-          pattern::admits);
-    }
-    for (Location above = Objects.requireNonNull(pattern.parent()).parent();
-        above != null;
-        above = above.parent()) {
-      List<Location> passed = foldersOf(above);
-      if (passed.contains(above)) {
-        break;
-      }
-      skipped.addAll(passed);
-    }
-    for (Location folder : skipped) {
-      boolean hasMatch = read.stream().anyMatch(each -> folder.nameOf(each).isPresent());
-      for (Unfinished run :
-          hasMatch ? List.<Unfinished>of() : Unfinished.awaitedIn(new OutputFolder(folder))) {
-        if (isAwaited.test(run)) {
-          throw run.refusal();
+    SortedMap<String, Location.Status> entries =
+        SomeEntries.named(folder, name -> next.admits(name) || isSign(name));
+    boolean isAnOutput = entries.keySet().stream().anyMatch(OutputFolder::isBookkeeping);
+    int matchesBefore = matches.size();
+    for (var entry : entries.entrySet()) {
+      String name = entry.getKey();
+      Location.Status status = entry.getValue();
+      if (next.admits(name) && !isPassedOver(name, status, rest, isAnOutput)) {
+        FileNames.checkDecoded(folder, name);
+        if (below.isEmpty()) {
+          matches.put(folder.resolve(name), status);
+        } else if (status.kind() == Location.Kind.FOLDER) {
+          lookIn(folder.resolve(name), below);
         }
       }
     }
+    entries.keySet().removeIf(name -> !isSign(name));
+    folders.add(new Folder(folder, rest, entries, matches.size() > matchesBefore));
+  }
+
+  private static boolean isSign(String name) {
+    return TableSigns.mayBeOne(name)
+        || FileNames.isUnfinished(name)
+        || (FileNames.isHidden(name) && !name.endsWith(".crc"));
+  }
+
+  /** A wildcard takes no more than a search of the folder would. */
+  private boolean isPassedOver(
+      String name, Location.Status status, List<NamePattern> rest, boolean isAnOutput) {
+    NamePattern next = rest.getFirst();
+    if (name.equals(next.text())) {
+      return false;
+    } else if (OutputFolder.isBookkeeping(name)) {
+      // As a PATH, a manifest stands for all of its files.
+      return rest.size() > 1;
+    }
+    return FileNames.isUnfinished(name)
+        || FileNames.isLeftover(name, status)
+        || (hidden == Hidden.SKIP && isStrayHidden(name, status, next, isAnOutput));
+  }
+
+  /**
+   * An output's own files may have such names, as a group's bitmap may. Its manifests judge them.
+   */
+  static boolean isStrayHidden(
+      String name, Location.Status status, NamePattern next, boolean isInAnOutput) {
+    return FileNames.isHidden(name)
+        && !next.spellsOut(name)
+        && !(isInAnOutput && status.kind() == Location.Kind.FILE && FileNames.hasKnownEnding(name));
   }
 }

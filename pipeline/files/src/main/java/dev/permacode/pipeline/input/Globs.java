@@ -25,7 +25,8 @@ import java.util.stream.Collectors;
 
 /**
  * A shell's glob finds nothing in the folder of an hour that failed before it had a file, nor in
- * one that spells a name otherwise. So this looks at the folders beside those of the PATHs.
+ * one that spells a name otherwise. So this looks at the folders beside those of the PATHs. It is a
+ * guess, and is not to grow: a quoted pattern is a {@link Glob}, which is exact.
  */
 public final class Globs {
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
@@ -106,6 +107,20 @@ public final class Globs {
     return ONE_OF_MANY.matcher(folder).matches();
   }
 
+  /** Whether these are all that the folder has with their ending, as a glob's files are. */
+  static boolean areAllOfTheirKind(Location folder, Set<String> named) throws IOException {
+    String one = named.iterator().next();
+    Set<String> entries = Denials.ask(folder.resolve(one), folder::names, Set.of());
+    return !entries.isEmpty()
+        && entries.stream()
+            .filter(name -> FileNames.isPlain(name) && endingOf(name).equals(endingOf(one)))
+            .allMatch(named::contains);
+  }
+
+  private static String endingOf(String name) {
+    return name.contains(".") ? name.substring(name.lastIndexOf('.')) : "";
+  }
+
   private static Set<Location> parentsOf(Set<Location> locations) {
     return locations.stream()
         .map(each -> Objects.requireNonNull(each.parent()))
@@ -136,9 +151,6 @@ public final class Globs {
   /** Refuses PATHs that pass over an unfinished job, or a restated one. */
   static void checkNoneSkipped(Selection selection, Predicate<Unfinished> isAwaited)
       throws IOException {
-    for (Glob glob : Glob.in(selection)) {
-      glob.checkNoneSkipped(isAwaited);
-    }
     for (Globs glob : of(selection.literals(), isAwaited)) {
       for (Unfinished skipped : glob.unfinished.values()) {
         if (glob.covers(skipped.folder().location())) {
@@ -249,11 +261,14 @@ public final class Globs {
   public static void forEachFolder(Selection selection, Predicate<Location> such, Misses misses)
       throws IOException {
     Set<Location> all = Set.copyOf(selection.paths());
-    for (Glob glob : Glob.in(selection)) {
+    for (Glob glob : selection.globs()) {
       Set<String> wanted =
-          glob.matches().stream().filter(such).map(Location::name).collect(Collectors.toSet());
-      for (Location folder : glob.folders) {
-        compare(folder, folder::names, wanted, all, misses);
+          glob.matches.keySet().stream()
+              .filter(such)
+              .map(Location::name)
+              .collect(Collectors.toSet());
+      for (Glob.Folder folder : glob.folders.stream().filter(Glob.Folder::isLast).toList()) {
+        compare(folder.location(), folder.location()::names, wanted, all, misses);
       }
     }
     for (Globs glob : of(selection.literals().stream().filter(such).toList(), _ -> false)) {

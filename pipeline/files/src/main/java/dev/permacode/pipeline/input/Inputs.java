@@ -4,7 +4,6 @@ import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Source;
-import dev.permacode.formats.TableFolders;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.store.Location;
@@ -48,14 +47,22 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     Staging staging = new Staging();
     for (Location path : selection.literals()) {
       if (!FileNames.hasKnownEnding(path.name()) && path.mayBeAnEmptyFolder()) {
-        if (!selection.allowIncomplete()) {
-          checkNoneStaged(path, staging);
+        Location sign =
+            selection.allowIncomplete() ? null : staging.signAbove(path.real(), List.of());
+        if (sign != null) {
+          throw Staging.arriving(sign);
         }
         // A job may have ended just now.
-        if (!staging.hasSeenAJob()
-            || (path.mayBeAnEmptyFolder() && path.matches().equals(List.of(path)))) {
+        if (!staging.hasSeenAJob() || path.mayBeAnEmptyFolder()) {
           empty.add(path);
         }
+      }
+    }
+    if (selection.globs().stream().anyMatch(glob -> empty.contains(glob.pattern()))) {
+      checkPatterns(selection);
+      Selection again = selection.expanded();
+      if (!again.paths().equals(selection.paths())) {
+        return ofValuesOrNone(again, reader);
       }
     }
     Selection rest = selection.without(empty);
@@ -64,12 +71,9 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
         : find(rest, false, reader);
   }
 
-  private static void checkNoneStaged(Location absent, Staging staging) throws IOException {
-    Location sign = staging.signAbove(absent.real(), List.of());
-    if (sign != null) {
-      throw Staging.arriving(sign);
-    }
-    Glob.checkNoneStaged(absent, List.of(), staging);
+  /** Judges the folders that its patterns look in, for a caller who passes on only the matches. */
+  public static void checkPatterns(Selection selection) throws IOException {
+    new Look(selection, List.of(), false).judge(Part.WHOLE);
   }
 
   /** There may be none, as a finished output may have no files. */
@@ -81,7 +85,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   private static Inputs find(Selection first, boolean codes, Part reader) throws IOException {
     Selection selection = first;
     for (int looks = 0; looks < MOST_LOOKS; looks++) {
-      Look look = new Look(selection, codes);
+      Look look = new Look(selection, selection.paths(), codes);
       try {
         look.judge(reader);
         Inputs inputs = among(look.searches, look.outputs, selection, codes);
@@ -109,9 +113,8 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
                 .flatMap(search -> search.files.stream())
                 .allMatch(file -> FileNames.hasKnownEnding(file.name()));
     Inputs inputs = new Inputs(selection, new ArrayList<>(), new HashSet<>());
-    TableFolders tables = new TableFolders();
     for (Search search : searches) {
-      List<InputFile> found = inputs.filesOf(search, outputs, overrules, tables);
+      List<InputFile> found = inputs.filesOf(search, outputs, overrules);
       boolean empty =
           found.isEmpty() && !search.folders.isEmpty() && !outputs.hasManifestIn(search);
       if (codes && empty && !selection.allowIncomplete()) {
@@ -129,8 +132,8 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     return inputs.folders.isEmpty() ? inputs.requireFiles() : inputs;
   }
 
-  private List<InputFile> filesOf(
-      Search search, Outputs outputs, boolean overrules, TableFolders tables) throws IOException {
+  private List<InputFile> filesOf(Search search, Outputs outputs, boolean overrules)
+      throws IOException {
     SortedMap<String, Search.Found> byName = new TreeMap<>();
     for (String name : outputs.namesBelow(search)) {
       Location file = search.path.resolve(name);
@@ -146,7 +149,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     }
     List<InputFile> found = new ArrayList<>();
     for (var file : byName.entrySet()) {
-      InputFile input = inputFile(file.getValue(), outputs, overrules, tables);
+      InputFile input = inputFile(file.getValue(), outputs, overrules);
       // An output that was put aside has its manifest with it.
       Listed listed = input.listed();
       if (listed != null
@@ -167,10 +170,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
 
   private void checkMayBeHidden(Location file) {
     if (selection.hidden() == Hidden.REFUSE) {
-      throw PermacodeException.invalid(
-          file
-              + " looks like data, but its name or its folder's starts with . or _, and many"
-              + " readers pass over those. Say what to do, with --hidden read or --hidden skip.");
+      throw Hidden.refusal(file);
     }
   }
 
@@ -184,8 +184,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   }
 
   /** A name that gains an ending keeps it in the output, so that later commands can read that. */
-  private InputFile inputFile(
-      Search.Found found, Outputs outputs, boolean overrules, TableFolders tables)
+  private InputFile inputFile(Search.Found found, Outputs outputs, boolean overrules)
       throws IOException {
     String name = found.name();
     Location file = found.location();
@@ -196,7 +195,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
             && !name.toLowerCase(Locale.ROOT).endsWith(ending.toLowerCase(Locale.ROOT));
     return new InputFile(
         renamed ? Formats.stem(name) + ending : name,
-        new Source(file, file + (renamed ? " as " + ending : ""), found.status(), tables),
+        new Source(file, file + (renamed ? " as " + ending : ""), found.status()),
         outputs.realOf(file),
         outputs.listingOf(file));
   }

@@ -4,7 +4,6 @@ import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,20 +16,30 @@ final class Look {
   final List<Search> searches = new ArrayList<>();
   final Outputs outputs;
   private final Selection selection;
+  private final Map<Location, Location.Status> matched;
   private final Staging staging = new Staging();
+  private final Tables tables = new Tables();
 
-  Look(Selection selection, boolean codes) throws IOException {
+  /** Of these of the selection's paths, and of all the folders that its patterns look in. */
+  Look(Selection selection, List<Location> paths, boolean codes) throws IOException {
     this.selection = selection;
-    Set<Location> noTables = new HashSet<>();
-    for (Location path : selection.paths()) {
-      searches.add(new Search(path, selection, noTables, staging));
+    matched = selection.matched();
+    for (Location path : paths) {
+      Location.Status status = matched.get(path);
+      searches.add(
+          new Search(path, status == null ? path.status() : status, selection, tables, staging));
     }
     outputs = new Outputs(searches, codes, selection);
   }
 
-  /** Refuses it unless every job that it touches is whole, or that is not asked for. */
+  /** Refuses a table's files, and unless that is allowed, any job that is not whole. */
   void judge(Part reader) throws IOException {
+    GlobCheck patterns = new GlobCheck(selection, searches, tables, staging);
+    for (Glob glob : selection.globs()) {
+      patterns.check(glob);
+    }
     outputs.read();
+    refuseTables();
     if (selection.allowIncomplete()) {
       return;
     }
@@ -40,15 +49,26 @@ final class Look {
       Globs.checkNoneSkipped(
           selection, run -> commands.contains(run.command()) && !run.isOf(selection.reader()));
     }
-    List<Search.Found> named =
+    refuseIfGlobbedWhileStaged(
         searches.stream()
-            .filter(search -> search.folders.isEmpty())
+            .filter(search -> search.folders.isEmpty() && !matched.containsKey(search.path))
             .flatMap(search -> search.files.stream())
-            .toList();
-    Tables.refuseIfGlobbed(named.stream().map(Search.Found::location).toList());
-    refuseIfGlobbedWhileStaged(named);
-    for (Location pattern : selection.patterns()) {
-      Glob.checkNoneStaged(pattern, selection.paths(), staging);
+            .toList());
+  }
+
+  /** Under each of a file's names, since a link may lead into a table. */
+  private void refuseTables() throws IOException {
+    for (Search search : searches) {
+      for (Search.Found file : search.files) {
+        boolean isListed = outputs.listingOf(file.location()) != null;
+        for (Location alias :
+            file.status() == null ? List.<Location>of() : outputs.aliasesOf(file.location())) {
+          tables.refuseFile(alias);
+          if (!isListed) {
+            Tables.refuseByName(alias);
+          }
+        }
+      }
     }
   }
 
@@ -66,7 +86,7 @@ final class Look {
       Location sign = staging.signAround(folder.getKey().real(), folder.getValue());
       Set<String> names =
           folder.getValue().stream().map(Search.Found::name).collect(Collectors.toSet());
-      if (sign != null && !Tables.entriesIfGlobbed(folder.getKey(), names).isEmpty()) {
+      if (sign != null && Globs.areAllOfTheirKind(folder.getKey(), names)) {
         throw Staging.arriving(sign);
       }
     }
@@ -74,7 +94,10 @@ final class Look {
 
   /** Where nothing shows that files belong together, those that come later are simply not read. */
   boolean stillHolds() throws IOException {
-    boolean isStaged = staging.hasSeenAJob() || searches.stream().anyMatch(it -> it.hasSeenAJob);
+    boolean isStaged =
+        staging.hasSeenAJob()
+            || searches.stream().anyMatch(it -> it.hasSeenAJob)
+            || selection.globs().stream().anyMatch(GlobCheck::hasSeenAJob);
     if (!isStaged && !outputs.hasSeenAny()) {
       return true;
     }
@@ -86,17 +109,7 @@ final class Look {
     return patternsMatchAsBefore() && outputs.logsAreUnchanged();
   }
 
-  /** A match keeps the status that it was listed with. */
   private boolean patternsMatchAsBefore() throws IOException {
-    List<Location> before = selection.paths();
-    List<Location> now = selection.expanded().paths();
-    Set<Location> literals = Set.copyOf(selection.literals());
-    boolean same = now.equals(before);
-    for (int i = 0; same && i < now.size(); i++) {
-      same =
-          literals.contains(now.get(i))
-              || Objects.equals(now.get(i).status(), before.get(i).status());
-    }
-    return same;
+    return selection.globs().isEmpty() || selection.expanded().matched().equals(matched);
   }
 }

@@ -29,9 +29,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The jobs of the folders that some PATHs touch. A folder is touched if it is searched, or if a
- * PATH or a link names a file in it. The folders above it count where a run there has yet to say
- * where it writes, and where their manifests are from before revisions, and name its files.
+ * The jobs of the folders that some PATHs touch. A folder is touched if it is searched, if a PATH
+ * or a link names a file in it, or if a pattern finds nothing there. The folders above it count
+ * where a run there has yet to say where it writes, and where their manifests are from before
+ * revisions, and name its files.
  */
 final class Outputs {
   private record Placed(Location folder, Manifest manifest) {}
@@ -57,6 +58,9 @@ final class Outputs {
 
   /** The folders of which only some files are read. */
   private final Set<Location> parents = new HashSet<>();
+
+  /** The folders in which a pattern has looked, and has found nothing. */
+  private final Set<Location> unmatched = new HashSet<>();
 
   private final Map<Location, List<Location>> aliases = new HashMap<>();
   private final Map<Location, Location> realFolders = new ConcurrentHashMap<>();
@@ -102,9 +106,19 @@ final class Outputs {
     for (Location file : files) {
       parents.add(realFolder(Objects.requireNonNull(file.parent())));
     }
+    for (Glob glob : selection.globs()) {
+      for (Glob.Folder folder : glob.folders) {
+        if (!folder.hasMatch()) {
+          unmatched.add(realFolder(folder.location()));
+        }
+      }
+    }
+    parents.addAll(unmatched);
+    spellings.addAll(unmatched);
     spellings.addAll(files);
     spellings.addAll(trees.keySet());
     Set<Location> folders = new LinkedHashSet<>(trees.keySet());
+    folders.addAll(unmatched);
     for (Location above : foldersAbove(spellings)) {
       folders.add(realFolder(above));
     }
@@ -131,7 +145,7 @@ final class Outputs {
           return false;
         };
     return !trees.containsKey(folder)
-        && Denials.ask(searches.getFirst().path, isShut, true)
+        && Denials.ask(selection.paths().getFirst(), isShut, true)
         && (!parents.contains(folder)
             || selection.allowIncomplete()
             || !new OutputFolder(folder).hasRecords());
@@ -160,7 +174,7 @@ final class Outputs {
       }
     }
     List<Manifest> manifests = touched ? manifestsIn(output) : earlierManifestsAbove(output);
-    boolean isRead = trees.containsKey(folder) || codes;
+    boolean isRead = trees.containsKey(folder) || unmatched.contains(folder) || codes;
     for (Manifest manifest : manifests) {
       for (String name : manifest.files().keySet()) {
         Location file = entryOf(folder.resolve(name));
@@ -268,7 +282,7 @@ final class Outputs {
     return folders;
   }
 
-  private List<Location> aliasesOf(Location location) throws IOException {
+  List<Location> aliasesOf(Location location) throws IOException {
     List<Location> known = aliases.get(location);
     if (known == null) {
       known = location.aliases();
@@ -376,7 +390,7 @@ final class Outputs {
     }
   }
 
-  private static PermacodeException missing(Location folder, String name) throws IOException {
+  static PermacodeException missing(Location folder, String name) throws IOException {
     Location gone = folder.resolve(name);
     while (Objects.requireNonNull(gone.parent()).status() == null) {
       gone = gone.parent();

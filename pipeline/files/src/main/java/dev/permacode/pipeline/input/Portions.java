@@ -1,10 +1,12 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.core.TableSigns;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 
 /**
@@ -23,11 +25,13 @@ public final class Portions {
 
   public static List<Selection> of(Selection whole, long mostFiles) throws IOException {
     Portions cut = new Portions(mostFiles);
+    Map<Location, Location.Status> matched = whole.matched();
     for (Location path : whole.paths()) {
+      Location.Status status = matched.get(path);
       boolean searched =
           !FileNames.isUnfinished(path.name())
               && !FileNames.isLeftoverFolder(path.name())
-              && path.isFolder();
+              && (status == null ? path.isFolder() : status.kind() == Location.Kind.FOLDER);
       if (!searched || !cut.addBelow(path)) {
         cut.add(path, 1);
       }
@@ -35,6 +39,7 @@ public final class Portions {
     if (cut.portions.size() == 1 || whole.piped() != null) {
       return List.of(whole);
     }
+    Inputs.checkPatterns(whole);
     return cut.portions.stream()
         .map(
             paths ->
@@ -67,10 +72,11 @@ public final class Portions {
     if (OutputFolder.isBookkeeping(name) || FileNames.isUnfinished(name)) {
       return false;
     }
-    return status.kind() == Location.Kind.FOLDER
-        ? FileNames.isLeftoverFolder(name)
-        : FileNames.isLeftover(name)
-            || (FileNames.isHidden(name) && !FileNames.hasKnownEnding(name));
+    return FileNames.isLeftover(name, status)
+        || (FileNames.isHidden(name)
+            && status.kind() == Location.Kind.FILE
+            && status.sizeBytes() == 0
+            && !TableSigns.mayBeOne(name));
   }
 
   private void add(Location path, int files) {

@@ -1,6 +1,5 @@
 package dev.permacode.pipeline.input;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -28,9 +27,6 @@ final class Search {
    */
   record Found(String name, Location location, boolean hidden, Location.@Nullable Status status) {}
 
-  /** What a listing puts in the place of a byte that is not UTF-8. */
-  private static final String UNDECODED = "\uFFFD";
-
   final Location path;
   final List<Found> files = new ArrayList<>();
 
@@ -48,15 +44,27 @@ final class Search {
 
   private final Map<Location, Set<String>> namesSeen = new LinkedHashMap<>();
   private final Selection selection;
+  private final Tables tables;
+  private final Staging staging;
   private final Set<Location> entered = new HashSet<>();
 
-  /** The searches of one selection share the folders above them that are known to be no tables. */
-  Search(Location path, Selection selection, Set<Location> noTables, Staging staging)
+  /**
+   * The searches of one look share what is known of the folders above them.
+   *
+   * @param status of the PATH, or null if there is nothing
+   */
+  Search(
+      Location path,
+      Location.@Nullable Status status,
+      Selection selection,
+      Tables tables,
+      Staging staging)
       throws IOException {
     this.path = path;
     this.selection = selection;
+    this.tables = tables;
+    this.staging = staging;
     Tables.refuseIfMarker(path);
-    Location.Status status = path.status();
     if (OutputFolder.isInRecords(path)) {
       return;
     } else if (status != null && (FileNames.isUnfinished(path.name()) || isStaged(path))) {
@@ -70,14 +78,12 @@ final class Search {
                   other -> other.name().equals(Staging.SUCCESS) && folder.equals(other.parent())));
     } else if (status != null && status.kind() == Location.Kind.FOLDER) {
       if (!FileNames.isLeftoverFolder(path.name())) {
-        Tables.refuseAbove(path.real(), noTables);
-        // Before the listing too, as a job that ends during that leaves no sign.
-        refuseIfStagedAbove(staging);
-        search(path, "", false);
-        refuseIfStagedAbove(staging);
+        search(path, null, "", false);
       }
     } else if (isWanted(path.name()) || (status == null && !FileNames.isLeftover(path.name()))) {
       files.add(new Found(path.name(), path, false, status));
+    } else if (status != null && isHiddenData(path.name(), status)) {
+      files.add(new Found(path.name(), path, true, status));
     }
   }
 
@@ -96,8 +102,8 @@ final class Search {
     return Stream.iterate(path.parent(), Objects::nonNull, Location::parent);
   }
 
-  private void refuseIfStagedAbove(Staging staging) throws IOException {
-    Location sign = selection.allowIncomplete() ? null : staging.signAbove(path.real(), files);
+  private void refuseIfStagedAbove(Location real, List<Found> found) throws IOException {
+    Location sign = selection.allowIncomplete() ? null : staging.signAbove(real, found);
     if (sign != null) {
       throw Staging.arriving(sign);
     }
@@ -120,8 +126,23 @@ final class Search {
     return FileNames.isPlain(name) || (selection.format() != null && !FileNames.isLeftover(name));
   }
 
-  private void search(Location folder, String prefix, boolean hidden) throws IOException {
+  /** A PATH, or a link below it, may lead into the middle of a table that a job is writing. */
+  private void search(Location folder, @Nullable Location realParent, String prefix, boolean hidden)
+      throws IOException {
     Location real = folder.real();
+    if (realParent != null && realParent.equals(real.parent())) {
+      searchEntries(folder, real, prefix, hidden);
+      return;
+    }
+    int filesBefore = files.size();
+    // Before the listing too, as a job that ends during that leaves no sign.
+    refuseIfStagedAbove(real, List.of());
+    searchEntries(folder, real, prefix, hidden);
+    refuseIfStagedAbove(real, files.subList(filesBefore, files.size()));
+  }
+
+  private void searchEntries(Location folder, Location real, String prefix, boolean hidden)
+      throws IOException {
     if (!entered.add(real)) {
       throw new FileSystemLoopException(folder.toString());
     }
@@ -130,34 +151,34 @@ final class Search {
     if (entries.isEmpty() && folder.status() == null && !isPhantom(folder)) {
       throw new NoSuchFileException(folder.toString());
     }
-    Tables.refuse(folder, entries.keySet());
+    tables.refuseFolder(folder, real, entries.keySet());
     namesSeen.put(folder, entries.keySet());
+    int filesBefore = files.size();
     int foundBefore = files.size() + folders.size();
     for (var entry : entries.entrySet()) {
       String name = entry.getKey();
       boolean hides = hidden || FileNames.isHidden(name);
       boolean isFolder = entry.getValue().kind() == Location.Kind.FOLDER;
-      boolean leftover = isFolder ? FileNames.isLeftoverFolder(name) : FileNames.isLeftover(name);
-      if (leftover
+      if (FileNames.isLeftover(name, entry.getValue())
           || (hides && selection.hidden() == Hidden.SKIP && !FileNames.isUnfinished(name))) {
         continue;
       }
-      if (name.contains(UNDECODED) && folder.resolve(name).status() == null) {
-        throw PermacodeException.invalid(
-            folder.resolve(name) + " has a name that is not UTF-8. Rename it, as convmv does.");
-      }
+      FileNames.checkDecoded(folder, name);
       if (FileNames.isUnfinished(name)) {
         refuseUnfinished(
             folder.resolve(name), entry.getValue(), entries.containsKey(Staging.SUCCESS));
       } else if (isFolder) {
-        search(folder.resolve(name), prefix + name + "/", hides);
-      } else if (!hides || mayBeData(name, entry.getValue())) {
+        search(folder.resolve(name), real, prefix + name + "/", hides);
+      } else if (!hides || entry.getValue().sizeBytes() > 0) {
         files.add(new Found(prefix + name, folder.resolve(name), hides, entry.getValue()));
       }
     }
     if (entries.containsKey(Staging.SUCCESS)) {
       hasSeenAJob = true;
       finished.add(real);
+      if (!selection.allowIncomplete()) {
+        Staging.checkNoJobSince(folder, entries, () -> files.subList(filesBefore, files.size()));
+      }
     } else if (foundBefore == files.size() + folders.size()) {
       if (entries.values().stream().noneMatch(it -> it.kind() == Location.Kind.FILE)
           && isPhantom(folder)) {
@@ -197,30 +218,18 @@ final class Search {
     return folder != null && (finished.contains(folder) || isInFinished(folder.parent()));
   }
 
-  /** Some jobs leave their staging folders behind, with nothing but folders in them. */
   private void refuseUnfinished(Location location, Location.Status status, boolean besideSuccess)
       throws IOException {
     hasSeenAJob = true;
-    if (selection.allowIncomplete()) {
-      return;
-    }
-    // Hadoop's is empty between two tasks.
-    boolean running =
-        location.name().equals(Staging.HADOOPS) && !besideSuccess && !isPhantom(location);
-    if (running || status.kind() != Location.Kind.FOLDER) {
-      throw Staging.arriving(location);
-    }
-    for (var entry : location.list("").entrySet()) {
-      if (!FileNames.isLeftover(entry.getKey())) {
-        refuseUnfinished(location.resolve(entry.getKey()), entry.getValue(), false);
-      }
+    if (!selection.allowIncomplete()) {
+      Staging.checkAbandoned(location, status, besideSuccess);
     }
   }
 
-  /** Of a file whose own name, or whose folder's, is hidden. */
-  private boolean mayBeData(String name, Location.Status status) {
+  /** Of a PATH with no known ending, which a shell's {@code folder/*} may have brought. */
+  private boolean isHiddenData(String name, Location.Status status) {
     return status.sizeBytes() > 0
-        && (FileNames.hasKnownEnding(name)
-            || (selection.format() != null && !name.startsWith(".")));
+        && !FileNames.isLeftover(name)
+        && selection.hidden() != Hidden.SKIP;
   }
 }

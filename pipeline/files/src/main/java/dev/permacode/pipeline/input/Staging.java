@@ -1,7 +1,6 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
 import java.io.IOException;
@@ -12,11 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Staging {
   static final String SUCCESS = "_SUCCESS";
   static final String HADOOPS = "_temporary";
+  static final List<String> FAILURES = List.of("_FAILED", "_FAILURE");
 
   /** Spark puts one in the names of all of a job's files. */
   private static final Pattern JOB_ID =
@@ -35,11 +34,16 @@ final class Staging {
    * What jobs have left in one folder.
    *
    * @param success of the last job that finished, if one has
+   * @param failure the flag that a failed job has left, if one has
    */
-  private record Signs(Location.@Nullable Status success, boolean hasHadoops, List<Staged> files) {}
+  private record Signs(
+      Location.@Nullable Status success,
+      @Nullable Location failure,
+      boolean hasHadoops,
+      List<Staged> files) {}
 
   /** The partition is such as {@code day=1/hour=7/}, or empty. */
-  private record Staged(Location file, String partition) {}
+  record Staged(Location file, String partition) {}
 
   private final Map<Location, Signs> known = new HashMap<>();
 
@@ -77,25 +81,52 @@ final class Staging {
     return sign == null ? signAbove(folder, files) : sign;
   }
 
-  /** A file that a job has staged in the table for a place that these patterns, in turn, match. */
-  @Nullable Location stagedFor(Location table, List<Location> patterns) throws IOException {
-    for (Staged staged : signsIn(table, patterns.getLast()).files) {
-      List<String> names =
-          staged.partition.isEmpty() ? List.of() : List.of(staged.partition.split("/"));
-      // The last may be that of a file, which can have another name until it is committed.
-      if (names.size() >= patterns.size() - 1
-          && IntStream.range(0, Math.min(names.size(), patterns.size()))
-              .allMatch(i -> patterns.get(i).admits(names.get(i)))) {
-        return staged.file;
-      }
-    }
-    return null;
+  /** The files that jobs have staged in this real folder. */
+  List<Staged> filesIn(Location table, Location input) throws IOException {
+    return signsIn(table, input).files;
   }
 
-  /** What shows that a job has begun in this real folder, where none has finished. */
-  @Nullable Location firstJobIn(Location folder, Location input) throws IOException {
-    Signs signs = signsIn(folder, input);
-    return signs.hasHadoops && signs.success == null ? folder.resolve(HADOOPS) : null;
+  /**
+   * Refuses a sign of unfinished data, unless it is a staging folder that its job has left behind
+   * with nothing but folders in it.
+   */
+  static void checkAbandoned(Location sign, Location.Status status, boolean besideSuccess)
+      throws IOException {
+    // Hadoop's is empty between two tasks.
+    boolean running = sign.name().equals(HADOOPS) && !besideSuccess && !Search.isPhantom(sign);
+    if (running || status.kind() != Location.Kind.FOLDER) {
+      throw arriving(sign);
+    }
+    for (var entry : sign.list("").entrySet()) {
+      if (!FileNames.isLeftover(entry.getKey())) {
+        checkAbandoned(sign.resolve(entry.getKey()), entry.getValue(), false);
+      }
+    }
+  }
+
+  /**
+   * Refuses a folder whose {@code _SUCCESS} is an earlier job's, while a later one has not ended.
+   */
+  static void checkNoJobSince(
+      Location folder,
+      Map<String, Location.Status> entries,
+      Supplier<List<Search.Found>> filesBelow)
+      throws IOException {
+    Location.Status success = entries.get(SUCCESS);
+    if (success != null
+        && entries.containsKey(HADOOPS)
+        && !vouchesFor(success, filesBelow.get())
+        // The job may have ended just now, which the next look will show.
+        && folder.resolve(HADOOPS).isFolder()) {
+      throw arriving(folder.resolve(HADOOPS));
+    }
+  }
+
+  /** A job writes its {@code _SUCCESS} last, so any newer file is another job's. */
+  private static boolean vouchesFor(Location.Status success, Collection<Search.Found> files) {
+    return files.stream()
+        .map(Search.Found::status)
+        .noneMatch(file -> file != null && file.changed().isAfter(success.changed()));
   }
 
   private @Nullable Location signIn(
@@ -111,6 +142,9 @@ final class Staging {
               .anyMatch(id -> jobs.contains(id.group()))) {
         return staged.file;
       }
+    }
+    if (signs.failure != null && !areVouchedFor(files, input, table)) {
+      return signs.failure;
     }
     // Hadoop's is empty between two tasks, so only a _SUCCESS tells that the files' job has ended.
     return signs.hasHadoops && !areVouchedFor(files, input, table) ? table.resolve(HADOOPS) : null;
@@ -129,10 +163,7 @@ final class Staging {
         folder != null && !folder.equals(table.parent());
         folder = folder.parent()) {
       Location.Status success = signsIn(folder, input).success;
-      if (success != null
-          && files.stream()
-              .map(Search.Found::status)
-              .noneMatch(file -> file != null && file.changed().isAfter(success.changed()))) {
+      if (success != null && vouchesFor(success, files)) {
         return true;
       }
     }
@@ -142,14 +173,19 @@ final class Staging {
   private Signs signsIn(Location folder, Location input) throws IOException {
     Signs signs = known.get(folder);
     if (signs == null) {
-      signs = Denials.ask(input, () -> read(folder), new Signs(null, false, List.of()));
+      signs = Denials.ask(input, () -> read(folder), new Signs(null, null, false, List.of()));
       known.put(folder, signs);
     }
     return signs;
   }
 
   private static Signs read(Location folder) throws IOException {
-    Map<String, Location.Status> hidden = candidatesIn(folder);
+    Map<String, Location.Status> hidden =
+        SomeEntries.starting(
+            folder,
+            Set.of("_", "."),
+            name ->
+                name.equals(SUCCESS) || (FileNames.isHidden(name) && FileNames.isUnfinished(name)));
     List<Staged> level = new ArrayList<>();
     hidden.forEach(
         (name, status) -> {
@@ -164,25 +200,9 @@ final class Staging {
       listings.forEach((above, entries) -> sortOut(above, entries, level, files));
     }
     boolean hasHadoops = hidden.containsKey(HADOOPS) && !Search.isPhantom(folder.resolve(HADOOPS));
-    return new Signs(hidden.get(SUCCESS), hasHadoops, files);
-  }
-
-  private static Map<String, Location.Status> candidatesIn(Location folder) throws IOException {
-    if (folder instanceof LocalFile) {
-      // A home folder may have hidden links and mounts that fail when they are asked about.
-      return folder.statuses(
-          folder.names().stream()
-              .filter(
-                  name ->
-                      name.equals(SUCCESS)
-                          || (FileNames.isHidden(name) && FileNames.isUnfinished(name)))
-              .collect(Collectors.toSet()));
-    }
-    Map<String, Location.Status> hidden = new TreeMap<>();
-    for (String start : folder.mayHave(Set.of("_", "."))) {
-      hidden.putAll(folder.list(start));
-    }
-    return hidden;
+    Location failure =
+        FAILURES.stream().filter(hidden::containsKey).findFirst().map(folder::resolve).orElse(null);
+    return new Signs(hidden.get(SUCCESS), failure, hasHadoops, files);
   }
 
   private static void sortOut(

@@ -11,7 +11,6 @@ import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.SomeSections;
 import dev.permacode.formats.Source;
-import dev.permacode.formats.TableFolders;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.InputFile;
@@ -97,13 +96,12 @@ record Batch(
 
     static List<InputFile> locate(List<File> files, Guard roots)
         throws IOException, InterruptedException {
-      TableFolders tables = new TableFolders();
-      return Parallel.map(files, file -> file.under(roots, tables));
+      return Parallel.map(files, file -> file.under(roots));
     }
 
-    private InputFile under(Guard roots, TableFolders tables) throws IOException {
+    private InputFile under(Guard roots) throws IOException {
       Location location = roots.locate(path);
-      Source source = new Source(location, label, seen, tables);
+      Source source = new Source(location, label, seen);
       source.checkUnchanged();
       Location folder = Objects.requireNonNull(location.parent());
       return new InputFile(

@@ -47,17 +47,6 @@ record Guarded(Location inner, Guard guard) implements Location {
   }
 
   @Override
-  public boolean admits(String name) {
-    return inner.admits(name);
-  }
-
-  @Override
-  public List<Location> matches() throws IOException {
-    var _ = guard.toList(inner);
-    return inner.matches().stream().map(this::guarded).toList();
-  }
-
-  @Override
   public @Nullable Status status() throws IOException {
     return inner.status();
   }

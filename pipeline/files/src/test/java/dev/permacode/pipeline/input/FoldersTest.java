@@ -100,17 +100,48 @@ final class FoldersTest {
     for (String path : partition ? List.of("lake", "lake/t/day=1") : List.of("lake", "lake/t")) {
       assertThatThrownBy(() -> find(Hidden.SKIP, null, path)).hasMessageContaining(table);
     }
-    assertThat(find(Hidden.REFUSE, null, "lake/t/day=1/a.csv")).containsExactly("a.csv");
+    Path file = write("lake/t/" + (partition ? "day=1/b.csv" : "b.csv"), "x");
+    Files.createSymbolicLink(write("links/c.csv", "x").resolveSibling("b.csv"), file);
+    for (String path : List.of(file.toString(), "links", "links/b.csv", "lake/t/" + marker)) {
+      assertThatThrownBy(() -> findWhatThereIs(path), path)
+          .hasMessageContainingAll(table, "Spark")
+          .hasMessageNotContaining("current");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ducklake-0197e5c1-3f5a-7c0d-9a55-6d2f1c8e7a10.parquet, DuckLake",
+    "00000-3-0b7e5c1e-3f5a-4c0d-9a55-6d2f1c8e7a10-0-00001.parquet, Iceberg",
+    "00000-0-0b7e5c1e-3f5a-4c0d-9a55-6d2f1c8e7a10.parquet, Iceberg"
+  })
+  void aTableWhoseLogIsElsewhereIsKnownByItsFilesNames(String name, String table) throws Exception {
+    write("data/" + name, "x");
+    for (String path : List.of("data", "data/" + name)) {
+      assertThatThrownBy(() -> findWhatThereIs(path)).hasMessageContaining(table);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({".staging-7/5d0c9f3a", "_work/0/blob.bin", "_part-1", ".b.incomplete"})
+  void whateverIsHiddenAndHasBytesMayBeData(String name) throws Exception {
+    write("in/a.csv", "x");
+    write("in/" + name, "");
+    assertThat(find(Hidden.REFUSE, null, "in")).containsExactly("a.csv");
+
+    write("in/" + name, "x");
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "in"))
+        .hasMessageContainingAll(name, "--hidden skip");
+    assertThat(find(Hidden.SKIP, null, "in")).containsExactly("a.csv");
   }
 
   @Test
-  void aGlobOverATablesFilesIsRefusedToo() throws Exception {
-    for (String name : List.of("_delta_log/0.json", "d=1/a.csv", "d=1/b.csv", "d=1/c.csv")) {
-      write("t/" + name, "x");
-    }
-    assertThat(find(Hidden.REFUSE, null, "t/d=1/a.csv", "t/d=1/c.csv")).hasSize(2);
-    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "t/d=1/a.csv", "t/d=1/b.csv", "t/d=1/c.csv"))
-        .hasMessageContaining("Delta");
+  void aShellsGlobDoesNotPassOverAHiddenFileThatItBrings() throws Exception {
+    write("in/a.csv", "x");
+    write("in/_part-1", "x");
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "in/_part-1", "in/a.csv"))
+        .hasMessageContaining("--hidden skip");
+    assertThat(find(Hidden.SKIP, null, "in/_part-1", "in/a.csv")).containsExactly("a.csv");
   }
 
   @Test
@@ -156,6 +187,7 @@ final class FoldersTest {
     ".part-1.inprogress.7",
     ".b.csv.Xy12Zq",
     "b.csv.part",
+    ".temp-beam-0b7e/5d0c9f3a",
     "_FAILURE"
   })
   void dataThatIsStillArrivingIsRefused(String name) throws Exception {
@@ -204,7 +236,6 @@ final class FoldersTest {
     for (String name : names) {
       write("in/" + name, "x");
     }
-    write("in/_logs/history/job_conf.xml", "x");
     assertThat(find(Hidden.REFUSE, null, "in")).isEqualTo(names);
     assertThat(find(Hidden.REFUSE, null, "in/page=~")).containsExactly("a.csv");
 

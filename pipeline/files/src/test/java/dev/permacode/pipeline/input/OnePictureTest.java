@@ -150,6 +150,19 @@ final class OnePictureTest {
   }
 
   @Test
+  void anEarlierJobsSuccessVouchesForNoNewerFile() throws Exception {
+    put("t/hour=7/a.csv", "t/_SUCCESS", "t/_temporary/0/.a.csv.crc");
+    // A store may keep whole seconds.
+    Thread.sleep(1100);
+    put("t/hour=8/a.csv");
+    assertThat(read(select("t/hour=7"))).hasSize(1);
+    assertThat(read(select("t/hour=[67]/*.csv"))).hasSize(1);
+    for (String path : List.of("t", "t/hour=8", "t/hour=8/a.csv", "t/hour=*/*.csv", "t/*/*.csv")) {
+      assertThatThrownBy(() -> read(select(path)), path).hasMessageContaining("still arriving");
+    }
+  }
+
+  @Test
   void anHourThatIsAllInStagingIsNotEmpty() throws Exception {
     put("t/_SUCCESS", "t/_temporary/0/task/hour=7/a.csv");
     assertThat(Inputs.ofValuesOrNone(select("t/hour=6"), Part.WHOLE).files()).isEmpty();
@@ -265,7 +278,8 @@ final class OnePictureTest {
     for (Selection selection :
         List.of(select("bits/*/a.roaring"), select("t/day=1"), select("t/*/*.csv"))) {
       proxy.follow(_ -> HttpProxy.error(403, "AccessDenied"));
-      assertThatThrownBy(() -> read(selection)).isInstanceOf(AccessDeniedException.class);
+      assertThatThrownBy(() -> read(selection.expanded()))
+          .isInstanceOf(AccessDeniedException.class);
       for (int first = 0; first < 16; first++) {
         for (int length : List.of(1, 4, 9)) {
           AtomicInteger request = new AtomicInteger(-first);

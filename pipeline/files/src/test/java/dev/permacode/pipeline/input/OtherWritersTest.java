@@ -74,6 +74,35 @@ final class OtherWritersTest {
     assertArriving(ours);
   }
 
+  @Test
+  void aSuccessVouchesOnlyForOlderFiles() throws Exception {
+    write("t/hour=7/a.txt", "t/_SUCCESS");
+    Files.createDirectories(folder.resolve("t/_temporary/0"));
+    assertThat(find("t").files()).hasSize(1);
+    Files.setLastModifiedTime(folder.resolve("t/_SUCCESS"), FileTime.fromMillis(1000));
+    assertThatThrownBy(() -> find("t")).hasMessageContaining("still arriving");
+  }
+
+  @Test
+  void aFailedJobsFlagStopsThePartitionsThatNoSuccessVouchesFor() throws Exception {
+    write("t/hour=6/a.txt", "t/hour=6/_SUCCESS", "t/hour=7/a.txt", "t/_FAILED");
+    assertThat(find("t/hour=6").files()).hasSize(1);
+    assertArriving("t/hour=7/a.txt");
+  }
+
+  @Test
+  void aLinkToAPartitionIsJudgedWithItsTable() throws Exception {
+    write("t/hour=7/a.txt", "window/hour=6/a.txt");
+    Files.createSymbolicLink(folder.resolve("window/hour=7"), Path.of("../t/hour=7"));
+    assertThat(find("window").files()).hasSize(2);
+    write("t/_temporary/0/task/hour=7/b.txt");
+    assertThatThrownBy(() -> find("window")).hasMessageContaining("still arriving");
+
+    write("delta/hour=8/a.txt", "delta/_delta_log/0.json", "other/hour=6/a.txt");
+    Files.createSymbolicLink(folder.resolve("other/hour=8"), Path.of("../delta/hour=8"));
+    assertThatThrownBy(() -> find("other")).hasMessageContaining("Delta");
+  }
+
   private void assertArriving(String file) {
     for (String path : List.of(file, Path.of(file).getParent().toString())) {
       assertThatThrownBy(() -> find(path)).hasMessageContaining("still arriving");

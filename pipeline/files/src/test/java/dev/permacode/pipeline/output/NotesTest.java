@@ -121,7 +121,8 @@ final class NotesTest extends OneLake {
     LoadLine line = LoadLine.of(file);
     List<Location> pattern = List.of(lake.at("in/*.txt"));
     List<Location> matches = List.of(lake.at("in/" + file + ".txt"));
-    Selection selection = new Selection(pattern, matches, null, null, Hidden.REFUSE, false, "");
+    Selection selection =
+        new Selection(pattern, matches, List.of(), null, null, Hidden.REFUSE, false, "");
     FolderOutlet outlet = FolderOutlet.begin(lake.at("out"), line.request(0), pattern, scheduler);
     outlet.checkApart(new Inputs(selection, line.inputs(0).files(), Set.of()));
     return outlet;

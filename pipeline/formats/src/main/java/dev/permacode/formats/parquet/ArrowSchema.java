@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArrowSchema {
   static final String KEY = "ARROW:schema";
+  private static final String EXTENSION = "ARROW:extension:name";
 
   /** A message follows this marker and its length, and is padded to a multiple of 8 bytes. */
   private static final int CONTINUATION = -1;
@@ -102,24 +103,45 @@ final class ArrowSchema {
     return notes;
   }
 
-  /** The type of the column or field of that name, if it is one of integers. */
-  static @Nullable Int integerTypeOf(String base64, String name) {
+  /**
+   * What Arrow's schema says of a column beyond what Parquet's can.
+   *
+   * @param signed whether its integers are, or null if it has none
+   * @param otherMeaning the name of a type whose stored numbers stand for something else
+   */
+  record Meaning(@Nullable Boolean signed, @Nullable String otherMeaning) {
+    static final Meaning NONE = new Meaning(null, null);
+  }
+
+  /** Of the column or field of that name. */
+  static Meaning meaningOf(String base64, String name) {
     try {
-      return integerTypeOf(schemaIn(unframed(base64)).fieldsVector(), name);
+      Field field = fieldOf(schemaIn(unframed(base64)).fieldsVector(), name);
+      if (field == null) {
+        return Meaning.NONE;
+      }
+      String other = field.typeType() == Type.Duration ? "duration" : null;
+      for (int note = 0; note < field.customMetadataLength(); note++) {
+        if (EXTENSION.equals(field.customMetadata(note).key())) {
+          other = field.customMetadata(note).value();
+        }
+      }
+      Int integer = field.typeType() == Type.Int ? (Int) field.type(new Int()) : null;
+      return new Meaning(integer == null ? null : integer.isSigned(), other);
     } catch (IllegalArgumentException | IndexOutOfBoundsException notUnderstood) {
-      return null;
+      return Meaning.NONE;
     }
   }
 
-  private static @Nullable Int integerTypeOf(Field.@Nullable Vector fields, String name) {
-    Int found = null;
+  private static @Nullable Field fieldOf(Field.@Nullable Vector fields, String name) {
+    Field found = null;
     for (int i = 0; found == null && fields != null && i < fields.length(); i++) {
       Field field = fields.get(i);
       String prefix = field.name() + ".";
-      if (name.equals(field.name()) && field.typeType() == Type.Int) {
-        found = (Int) field.type(new Int());
+      if (name.equals(field.name())) {
+        found = field;
       } else if (name.startsWith(prefix)) {
-        found = integerTypeOf(field.childrenVector(), name.substring(prefix.length()));
+        found = fieldOf(field.childrenVector(), name.substring(prefix.length()));
       }
     }
     return found;

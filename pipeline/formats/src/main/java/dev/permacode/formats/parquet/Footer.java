@@ -2,12 +2,15 @@ package dev.permacode.formats.parquet;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.permacode.core.MarkKeys;
+import dev.permacode.core.TableSigns;
 import dev.permacode.formats.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -41,7 +44,7 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
       long start = selectMetadata(file, source.sizeBytes());
       Footer footer = check(Thrift.read(new FileMetaData(), file, "its footer"), start);
       Joins.check(footer.metadata, file, start);
-      FooterMarks.withdrawLent(footer, source);
+      checkNotOfATable(footer.metadata);
       return footer;
     } catch (BadData e) {
       source.checkUnchanged();
@@ -158,6 +161,17 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
       throw BadData.damaged("its row groups don't add up to its number of rows");
     }
     return new Footer(metadata, columns, start);
+  }
+
+  /** An earlier release's output may have kept its input's keys, and has a mark beside them. */
+  private static void checkNotOfATable(FileMetaData metadata) {
+    Set<String> keys = StoredSchemas.asMap(metadata.key_value_metadata).keySet();
+    TableSigns.Sign sign = TableSigns.inFooter(keys).orElse(null);
+    if (sign != null && keys.stream().noneMatch(key -> key.startsWith(MarkKeys.inTable("")))) {
+      throw new BadData(
+          "it is a file of %s (see %s in its footer). %s"
+              .formatted(sign.table(), sign.name(), TableSigns.refusal()));
+    }
   }
 
   private static void checkPresent(ColumnChunk chunk) {

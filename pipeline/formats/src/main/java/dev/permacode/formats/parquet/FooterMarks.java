@@ -1,7 +1,6 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.core.MarkKeys;
-import dev.permacode.formats.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,21 +42,6 @@ final class FooterMarks {
       }
     }
     return marks;
-  }
-
-  /**
-   * Has the marks that a table's schema may have lent the file vouch for no code, here and in any
-   * output that is made of it. See {@link MarkKeys#LOGS_OF_TABLES}.
-   */
-  static void withdrawLent(Footer footer, Source source) {
-    Map<String, String> stored = StoredSchemas.asMap(footer.metadata().key_value_metadata);
-    Map<String, List<String>> onlyInSchemas = read(footer);
-    onlyInSchemas.keySet().removeIf(column -> stored.containsKey(MarkKeys.inTable(column)));
-    if (!onlyInSchemas.isEmpty() && source.isInATable()) {
-      onlyInSchemas.forEach(
-          (column, marks) ->
-              write(footer.metadata(), column, marks.getFirst().split(":", 2)[0] + ":0:0"));
-    }
   }
 
   /**

@@ -13,7 +13,6 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
-import org.apache.arrow.flatbuf.Int;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -70,17 +69,27 @@ record ValueText(ValueType type, int scale, boolean ids, @Nullable String refusa
   private static ValueType typeOf(Footer footer, Footer.Column column, boolean ids) {
     SchemaElement element = column.element();
     ValueType type = ValueType.of(element, ids);
-    if (type != ValueType.BYTES
-        || element.type != Type.FIXED_LEN_BYTE_ARRAY
-        || element.type_length != WIDE_INTEGER_BYTES) {
+    boolean mayBeWide =
+        type == ValueType.BYTES
+            && element.type == Type.FIXED_LEN_BYTE_ARRAY
+            && element.type_length == WIDE_INTEGER_BYTES;
+    String arrow =
+        mayBeWide || type.isInteger()
+            ? StoredSchemas.asMap(footer.metadata().key_value_metadata).get(ArrowSchema.KEY)
+            : null;
+    ArrowSchema.Meaning meaning =
+        arrow == null ? ArrowSchema.Meaning.NONE : ArrowSchema.meaningOf(arrow, column.name());
+    String other = meaning.otherMeaning();
+    if (type.isInteger() && other != null) {
+      throw new BadData(
+          "the column %s has the type %s, which its stored numbers only stand for. Write it again as strings or integers."
+              .formatted(Columns.show(column.name()), Columns.show(other)));
+    }
+    Boolean signed = meaning.signed();
+    if (!mayBeWide || signed == null) {
       return type;
     }
-    String arrow = StoredSchemas.asMap(footer.metadata().key_value_metadata).get(ArrowSchema.KEY);
-    Int integer = arrow == null ? null : ArrowSchema.integerTypeOf(arrow, column.name());
-    if (integer == null) {
-      return type;
-    }
-    return integer.isSigned() ? ValueType.SIGNED_128 : ValueType.UNSIGNED_128;
+    return signed ? ValueType.SIGNED_128 : ValueType.UNSIGNED_128;
   }
 
   void add(Values value, Strings into) {

@@ -40,6 +40,11 @@ enum ValueType {
   /** A decimal has no more digits than this. */
   private static final int MOST_SCALE = 76;
 
+  /** Whether Parquet stores it as a plain integer of up to 64 bits. */
+  boolean isInteger() {
+    return compareTo(SIGNED) >= 0 && compareTo(UNSIGNED_64) <= 0;
+  }
+
   static ValueType of(SchemaElement column, boolean ids) {
     ValueType type = of(column);
     if (ids && type.compareTo(BOOLEAN) >= 0) {

@@ -1,6 +1,7 @@
 package dev.permacode.formats.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.Destination;
@@ -32,7 +33,7 @@ import org.apache.parquet.hadoop.ParquetFileReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StoredSchemasTest {
   private static final String ARROW = "ARROW:schema";
@@ -81,6 +82,26 @@ class StoredSchemasTest {
   }
 
   @Test
+  void numbersThatArrowReadsAsSomethingElseAreRefused() throws IOException {
+    Map<String, String> period = Map.of("ARROW:extension:name", "pandas.period");
+    Map<String, FieldType> types =
+        Map.of(
+            "pandas.period",
+            new FieldType(true, new ArrowType.Int(64, true), null, period),
+            "duration",
+            FieldType.nullable(new ArrowType.Duration(TimeUnit.SECOND)));
+    for (var type : types.entrySet()) {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      MessageSerializer.serialize(
+          new WriteChannel(Channels.newChannel(bytes)),
+          new Schema(List.of(new Field("i\"d", type.getValue(), null))));
+      Map<String, String> stored =
+          Map.of(ARROW, Base64.getEncoder().encodeToString(bytes.toByteArray()));
+      assertThatThrownBy(() -> afterAdding(false, stored)).hasMessageContaining(type.getKey());
+    }
+  }
+
+  @Test
   void markingAfreshReplacesTheMarkOnArrowsFieldAndKeepsTheRest() throws IOException {
     Function<String, Field> marked =
         mark ->
@@ -116,26 +137,15 @@ class StoredSchemasTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"_delta_log", ".hoodie", "_spark_metadata"})
-  void aTablesSchemaLendsItsFilesNoMark(String log) throws IOException {
-    String field = "{\"name\":\"code\",\"metadata\":{\"permacode.mark\":\"00ab:7:9\"}}";
-    Map<String, String> lent = Map.of(SPARK, "{\"fields\":[" + field + "]}");
-    Path day = Files.createDirectories(folder.resolve("table/day=1"));
-    Path in = day.resolve("in.parquet");
-    Path own = day.resolve("own.parquet");
-    Tables.write(in, "required int64 code", List.of(1L), b -> b.withExtraMetaData(lent));
-    copyMarked(in, "code", own);
-    assertThat(Tables.open(in, null).marks()).containsEntry("code", List.of("00ab:7:9"));
+  @CsvSource({"iceberg.schema, Iceberg", "hoodie_min_record_key, Hudi"})
+  void aTablesFileIsKnownByItsFooter(String key, String table) throws IOException {
+    Path in = folder.resolve("in.parquet");
+    Tables.write(in, "required int64 id", List.of(1L), b -> b.withExtraMetaData(Map.of(key, "{}")));
+    assertThatThrownBy(() -> Tables.open(in, null)).hasMessageContainingAll(table, key, "Spark");
 
-    Files.createDirectory(day.resolveSibling(log));
-    Path link = Files.createSymbolicLink(folder.resolve("link.parquet"), in);
-    Path copy = folder.resolve("copy.parquet");
-    copyMarked(in, "another", copy);
-
-    for (Path file : List.of(in, link, copy)) {
-      assertThat(Tables.open(file, null).marks()).containsEntry("code", List.of("00ab:0:0"));
-    }
-    assertThat(Tables.open(own, null).marks()).containsEntry("code", List.of("new"));
+    Map<String, String> earlierOutput = Map.of(key, "{}", "permacode.mark.id", "00ab:7:9");
+    Tables.write(in, "required int64 id", List.of(1L), b -> b.withExtraMetaData(earlierOutput));
+    assertThat(Tables.readValues(in, null)).containsExactly("1");
   }
 
   private static void copyMarked(Path in, String column, Path out) throws IOException {

@@ -37,17 +37,9 @@ final class S3Location implements Location {
   /** With no slash at either end, and empty for the bucket itself. */
   final String key;
 
-  /** What the listing said that a pattern found this by. It saves a request for each file. */
-  private final @Nullable Status matched;
-
   S3Location(Bucket bucket, String key) {
-    this(bucket, key, null);
-  }
-
-  S3Location(Bucket bucket, String key, @Nullable Status matched) {
     this.bucket = bucket;
     this.key = key;
-    this.matched = matched;
   }
 
   @Override
@@ -75,22 +67,12 @@ final class S3Location implements Location {
 
   @Override
   public Location real() {
-    return new S3Location(bucket, key);
+    return this;
   }
 
   @Override
   public List<Location> aliases() {
     return List.of(real());
-  }
-
-  @Override
-  public List<Location> matches() throws IOException {
-    return Wildcards.expand(this);
-  }
-
-  @Override
-  public boolean admits(String name) {
-    return Wildcards.namesOf(this).test(name);
   }
 
   /** What the keys in this folder start with. */
@@ -100,9 +82,7 @@ final class S3Location implements Location {
 
   @Override
   public @Nullable Status status() throws IOException {
-    if (matched != null) {
-      return matched;
-    } else if (key.isEmpty()) {
+    if (key.isEmpty()) {
       return Bucket.FOLDER;
     }
     try (Transfer<Boolean> hasKeysBelow = Transfer.start(() -> bucket.first(inside()) != null)) {
@@ -135,7 +115,7 @@ final class S3Location implements Location {
   @Override
   public boolean isFolder() throws IOException {
     try {
-      if (matched == null && !key.isEmpty() && bucket.first(inside()) == null) {
+      if (!key.isEmpty() && bucket.first(inside()) == null) {
         return false;
       }
     } catch (AccessDeniedException mayNotList) {

@@ -97,21 +97,6 @@ final class S3TrapsTest {
   }
 
   @Test
-  void patternsMatchAsAShellsDo() throws Exception {
-    for (String key : List.of("h=1/a.csv", "h=1/.b.csv", "h=2/a.csv", "h=2/b.txt", "h=3", "x[1]")) {
-      put(key);
-    }
-    put("x1");
-    assertThat(matches("h=*")).containsExactly("h=1", "h=2", "h=3");
-    assertThat(matches("h=?/*.csv")).containsExactly("h=1/a.csv", "h=2/a.csv");
-    assertThat(matches("h=[!1]/*")).containsExactly("h=2/a.csv", "h=2/b.txt");
-    assertThat(matches("*/b.txt")).containsExactly("h=2/b.txt");
-    assertThat(matches("x[1]")).containsExactly("x[1]");
-    assertThat(matches("h={1,9}*")).containsExactly("h={1,9}*");
-    assertThatThrownBy(() -> matches("**/a.csv")).hasMessageContaining("not supported");
-  }
-
-  @Test
   void anObjectThatIsReplacedBetweenTwoReadsGivesNoMixedBytes() throws Exception {
     write(random(1 << 20, 1));
     Location.Status seen = file.status();
@@ -427,13 +412,7 @@ final class S3TrapsTest {
   }
 
   private void put(String key) throws Exception {
-    minio.curl(bucket + "/" + key.replace("=", "%3D").replace("[1]", "%5B1%5D"), "-XPUT", "-dx");
-  }
-
-  private List<String> matches(String pattern) throws IOException {
-    return top.resolve(pattern).matches().stream()
-        .map(each -> top.nameOf(each).orElseThrow())
-        .toList();
+    minio.curl(bucket + "/" + key.replace("=", "%3D"), "-XPUT", "-dx");
   }
 
   private void write(byte[] bytes) throws IOException {

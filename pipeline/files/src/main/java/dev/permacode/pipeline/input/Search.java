@@ -136,7 +136,11 @@ final class Search {
     }
     int filesBefore = files.size();
     // Before the listing too, as a job that ends during that leaves no sign.
-    refuseIfStagedAbove(real, List.of());
+    Location sign = selection.allowIncomplete() ? null : staging.signAbove(real, List.of());
+    // A failure's flag stays, and is held against the files.
+    if (sign != null && !Staging.FAILURES.contains(sign.name())) {
+      throw Staging.arriving(sign);
+    }
     searchEntries(folder, real, prefix, hidden);
     refuseIfStagedAbove(real, files.subList(filesBefore, files.size()));
   }

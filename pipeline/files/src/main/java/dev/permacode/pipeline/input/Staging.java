@@ -143,7 +143,8 @@ final class Staging {
         return staged.file;
       }
     }
-    if (signs.failure != null && !areVouchedFor(files, input, table)) {
+    // An earlier job's _SUCCESS above says nothing of a partition that has no files.
+    if (signs.failure != null && !areVouchedFor(files, input, files.isEmpty() ? input : table)) {
       return signs.failure;
     }
     // Hadoop's is empty between two tasks, so only a _SUCCESS tells that the files' job has ended.

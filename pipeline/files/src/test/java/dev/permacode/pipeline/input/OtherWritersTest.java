@@ -88,6 +88,11 @@ final class OtherWritersTest {
     write("t/hour=6/a.txt", "t/hour=6/_SUCCESS", "t/hour=7/a.txt", "t/_FAILED");
     assertThat(find("t/hour=6").files()).hasSize(1);
     assertArriving("t/hour=7/a.txt");
+
+    write("t/_SUCCESS");
+    Files.createDirectory(folder.resolve("t/hour=8"));
+    assertThat(find("t/hour=7").files()).hasSize(1);
+    assertThatThrownBy(() -> find("t/hour=8")).hasMessageContaining("_FAILED");
   }
 
   @Test

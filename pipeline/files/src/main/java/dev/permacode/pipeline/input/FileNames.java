@@ -41,7 +41,7 @@ public final class FileNames {
           // Hadoop, Hive, Impala, Spark, Flink and Beam
           "_temporary|__magic.*|_tmp\\..*|_task_tmp\\..*|\\.hive-staging.*|\\.spark-staging.*",
           "[._]impala_insert_staging|.*\\._COPYING_|\\..*\\.(inprogress|pending)\\b.*",
-          "\\.temp-beam.*",
+          "\\.temp-beam.*|beam-temp-.*-\\p{XDigit}{32}",
           String.join("|", Staging.FAILURES),
           // Copies and downloads. A name with = in it is a partition's.
           "[^=]*\\.[^=]*\\.(tmp|temp|part|partial|filepart|crdownload)|\\.~tmp~",

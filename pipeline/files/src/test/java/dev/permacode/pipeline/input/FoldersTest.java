@@ -188,6 +188,7 @@ final class FoldersTest {
     ".b.csv.Xy12Zq",
     "b.csv.part",
     ".temp-beam-0b7e/5d0c9f3a",
+    "beam-temp-out-5f0c1e9aef1211ee8d6a0242ac110002/0b0e.out.csv",
     "_FAILURE"
   })
   void dataThatIsStillArrivingIsRefused(String name) throws Exception {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -85,8 +86,11 @@ final class LosslessProtocol extends TCompactProtocol {
 
   /** Puts a {@link NewerChunk} in the place of each such chunk, in the footer that was read. */
   void keepNewerChunks(FileMetaData footer) {
+    if (newerChunks.isEmpty()) {
+      return;
+    }
     int position = 0;
-    for (RowGroup group : newerChunks.isEmpty() ? List.<RowGroup>of() : footer.row_groups) {
+    for (RowGroup group : Objects.requireNonNull(footer.row_groups)) {
       for (ColumnChunk chunk : group.columns) {
         List<Original> kept = chunk.meta_data == null ? null : newerChunks.get(position++);
         if (kept != null && chunk.meta_data != null) {

@@ -73,6 +73,8 @@ The case encode-brings-back-a-forgotten-day passes unchanged. Its form in which 
 
 The rest of this page is how the earlier releases worked. What it says of reading, of the manifest's name and of flushing still holds.
 
+[Retries and fences](retries-and-fences.md) has since replaced what this page says of excusing a retry, of late notes and of deleting bitmaps.
+
 ## Three rules after 0.5.0
 
 Testers (models) showed about forty cases in 0.5.0. One folder alone had held under random faults. The cases were where the model had nothing: `forget`, `adopt`, nested folders, parts and uploads that expire.

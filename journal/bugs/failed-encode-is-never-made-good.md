@@ -11,3 +11,5 @@
 **Test.** `FloorsTest.aFailedRunIsMadeGoodWithoutThePartitionThatWasRestatedSince`.
 
 **Cost.** None. A run that failed before it came to commit [is still refused](sound-retries-that-are-refused.md), as in the tester's script.
+
+**A later form.** An `encode` that failed while writing had not named its files, so no retry could leave out the restated day. A run now names them as soon as it has judged its folders. The test is `NotesTest.aRunThatHadNamedItsFilesIsMadeGoodWithoutARestatedPartition`.

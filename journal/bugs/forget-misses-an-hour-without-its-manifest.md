@@ -12,4 +12,4 @@
 
 **Cost.** `forget` reads each folder's whole log.
 
-**Open.** The log does not name an adopted hour's files, which need [`--id`](forget-id-without-its-manifest-ends-nothing.md). A test in `AdoptionTest` is expected to fail.
+**Adopted hours.** The log did not name their files. `adopt` now logs them, and for a folder that an earlier release adopted, `forget` retires the id's revision instead. `ForgettingTest.anAdoptedHourThatExpiresWithItsManifestStaysOut` has both.

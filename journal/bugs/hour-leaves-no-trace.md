@@ -10,7 +10,7 @@
 |---|---|
 | An hour's command never starts | That hour has no job, or is yet to come |
 | An hour that was its own `--out` is deleted, or left out of a copy | The same. A run writes nothing outside its `--out`, where it may have no rights. |
-| A day of such hours is deleted, and a late hour lands before its `forget`, which then records nothing | The day never had other hours |
+| A day of such hours is deleted, and a late hour lands before its `forget`, which then records nothing, and so fails | The day never had other hours |
 | `--own-files` reaches no worker, and `--out` is on the workers' disks, or [one that only they may make](own-files-load-fails-with-no-note.md) | The same |
 | A replay is killed before it has listed its inputs | A run with a late file is killed there, and must be missed |
 

@@ -7,3 +7,5 @@
   everything, such a run has at least two.
 - **Test:** `OnePictureTest.aLateCopyOfANoteStopsNoReader`.
 - **Cost:** None. Two late copies, or one after a replay, still need a rerun.
+
+**Since then.** That excused only one late note, and only while its run's manifest stood. [A finished run now says so](../retries-and-fences.md#finished-runs), and none of its notes count. The test is `NotesTest.theNotesOfAFinishedRunNeverCount`.

@@ -46,4 +46,4 @@ From independent testers (models) and from reading. None has a script with a con
 At ec889cdb and 34f53c4b, seed 9002141 of `OverlappingRunsTest.whileAnEarlierReleasesOutputIsAdopted` fails SERIAL. The suite doesn't run it.
 An adopted load's partition is restated by itself. A rerun of that load, with `--append` and a late file, then exits with 0, while revision 4 empties the id. So the empty read is right.
 But `Promises.passesOver` takes a run for a rerun only if its `--append` is the same too. The seed passes once it compares only `--out`, id and revision.
-That loosens a check, and has not been made.
+That change has been made. It accepts more orders of commands, and the writer has always passed over such a partition for any rerun.

@@ -27,5 +27,8 @@ A tester (a model) found that parts which had failed before listing anything owe
 
 **Cost.** Moving a failed part's files to another machine's disk needs `forget NOTE`, and that refusal comes after the commit.
 
-A blamed file that has gone, and as many files under new names, still pass, as their good uses leave the same files. `OpenIssuesTest` has both.
-It also has the model's seed 9000200, with `adopt`: if the first run still lives, and commits beside one with all new names, only readers of `DIR` wait for it. A partition shows the second run's files, whole.
+## The excuses are gone
+
+A blamed file that had gone, and as many files under new names, still passed after those fixes. [The rule for retries](../retries-and-fences.md#a-retry-has-every-input) has replaced all of the excuses above, and `Listings` with them.
+
+**Test.** `NotesTest.leavingOutTheInputThatARunFailedOnTakesTheNextRevision`, `aRerunNeedsAllThatWasListedOrTheNextRevision` and `anotherNumberOfPartsTakesTheNextRevision`.

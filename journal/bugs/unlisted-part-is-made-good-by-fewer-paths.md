@@ -6,6 +6,6 @@
 
 **Cause.** `StandIn.undoneOf` excuses every retry with the same number of parts, for the sake of a machine that has its files elsewhere, even one with only some of the same paths.
 
-**Fix.** It is open. None has been tried.
+**Fix.** That excuse is gone, under [the rule for retries](../retries-and-fences.md#a-retry-has-every-input).
 
-**Test.** [Its script](../../verification/known-issues/cases/unlisted-part-is-made-good-by-fewer-paths.sh) expects the fault.
+**Test.** [Its script](../../verification/known-issues/cases/fixed/unlisted-part-is-made-good-by-fewer-paths.sh), and `NotesTest.partsThatNeverListedTheirInputsAreMadeGoodOnlyWithTheirPaths`.

@@ -6,6 +6,6 @@
 
 **Cause.** `StandIn.undoneOf` holds each new part alone to the paths of the old parts that it ends. Only listings are pooled.
 
-**Fix.** It is open. None has been tried.
+**Now a limit.** Under [the rule for retries](../retries-and-fences.md#a-retry-has-every-input), another number of parts always takes the next revision, and the refusal says so.
 
-**Test.** [Its script](../../verification/known-issues/cases/unlisted-parts-cannot-be-retried-in-fewer.sh) expects the fault.
+**Test.** `NotesTest.partsThatNeverListedTheirInputsAreMadeGoodOnlyWithTheirPaths` pins the refusal and the way on.

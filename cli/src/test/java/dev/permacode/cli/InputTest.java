@@ -249,10 +249,10 @@ final class InputTest extends Workbench {
             "float.jsonl",
             "notes.doc",
             "cut.txt.gz")) {
-      run("load", "good.csv", bad, "--column", "id", "--out", "out").failed(1, bad);
+      run("load", "good.csv", bad, "--column", "id", "--out", "out-" + bad).failed(1, bad);
+      assertWroteNothing("out-" + bad);
     }
     run("load", "good.csv", "README.txt").failed(1, "README.txt", "leave it out");
-    assertWroteNothing("out");
     assertThat(committedLoads()).isEmpty();
     assertThat(loadAndCheck(List.of("x".repeat(65_535))).get("size").asLong()).isEqualTo(1);
   }

@@ -99,7 +99,9 @@ final class OutputTest extends Workbench {
     run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
     run("load", write("b.csv", "id\nc\n"), "--out", "days/2", "--revision", 2, "--overwrite")
         .succeeded();
-    run("decode", "days/2/b.r2.csv", "--column", "id_code", "--out", "values").succeeded();
+    run("decode", "days/2/b.r2.csv", "--column", "id_code", "--out", "values")
+        .failed(1, "other PATHs");
+    run("decode", "days/2/b.r2.csv", "--column", "id_code", "--out", "hour").succeeded();
     assertThat(recordsIn("days/2", "open")).isEmpty();
   }
 
@@ -166,7 +168,7 @@ final class OutputTest extends Workbench {
     Files.move(folder.resolve("out/dt=1"), folder.resolve("expired"));
     run("decode", "out", "--out", "-").failed(1, "dt=1 is missing", "permacode forget");
 
-    assertThat(cli.run("forget", "out/dt=2", "--json").json().get("files").asInt()).isZero();
+    cli.run("forget", "out/dt=2").failed(1, "Nothing was forgotten");
     assertThat(cli.run("forget", "out/dt=1", "--json").json().get("files").asInt()).isOne();
     run(command, "raw", "--out", "out").failed(1, "out/dt=1", "forgotten");
     Files.delete(folder.resolve("raw/dt=1/a.txt"));

@@ -119,7 +119,7 @@ final class OwnFilesTest extends Workbench {
   }
 
   @Test
-  void aRetryMayLeaveOutTheDamagedFileAndNoOther() throws Exception {
+  void leavingOutADamagedFileTakesTheNextRevision() throws Exception {
     write("lake/in/a.csv", "u,n\nann,1\n");
     workers.start(1, "--root", "lake");
     for (List<?> way : List.of(List.of(), List.of("--on-workers"), ALONE)) {
@@ -127,11 +127,9 @@ final class OwnFilesTest extends Workbench {
       write("lake/in/b.csv", "u,n\nbob,1\n");
       write("lake/in/c.csv", "u,n\n" + "cy,1\n".repeat(500_000) + "\"dee,1\n");
       run("load", hour).failed(1, "c.csv");
-      Files.delete(folder.resolve("lake/in/b.csv"));
       Files.delete(folder.resolve("lake/in/c.csv"));
-      run("load", hour).failed(1, "lacks 1 of its 3");
-      write("lake/in/b.csv", "u,n\nbob,1\n");
-      run("load", hour).succeeded();
+      run("load", hour).failed(1, "lacks c.csv", "--revision 2");
+      run("load", hour, "--revision", 2).succeeded();
     }
   }
 

@@ -173,7 +173,7 @@ final class RestatingTest extends Workbench {
 
   @Test
   void earlierFormsAreRefusedWithTheNewOnes() throws Exception {
-    load("old", "--replace-partitions").failed(2, "--revision 2");
+    load("old", "--replace-partitions").failed(2, "--replace-partitions");
     load("old", "--append").failed(2, "--append needs an --id");
     load("old", "--revision", 0).failed(2, "from 1");
     run("export", "--out", "out", "--append").failed(2, "replaces the last");

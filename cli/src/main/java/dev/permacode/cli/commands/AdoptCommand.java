@@ -4,6 +4,7 @@ import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.output.Adoption;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
@@ -22,6 +23,7 @@ final class AdoptCommand implements Callable<Integer> {
       description = "An earlier --out, or a folder above several. Nothing may be writing to it.")
   List<String> folders = new ArrayList<>();
 
+  @Mixin final SoleWriterOption soleWriter = new SoleWriterOption();
   @Mixin final Printer printer = new Printer();
 
   @Override
@@ -30,7 +32,9 @@ final class AdoptCommand implements Callable<Integer> {
     int adopted = 0;
     long revision = 1;
     for (String folder : folders) {
-      Adoption.Result result = Adoption.adopt(Invocation.current().location(folder));
+      Adoption.Result result =
+          Adoption.adopt(
+              Invocation.current().location(folder), new SystemScheduler(), soleWriter.isGiven);
       adopted += result.folders();
       revision = Math.max(revision, result.revision());
     }

@@ -42,16 +42,15 @@ final class ForgetCommand implements Callable<Integer> {
           "Let --revision N fill a forgotten folder again. Choose N above all that it had.")
   @Nullable Long reopenAt;
 
+  @Mixin final SoleWriterOption soleWriter = new SoleWriterOption();
   @Mixin final Printer printer = new Printer();
-
-  record Report(int files, int claims, int parts) {}
 
   record Reopened(int folders) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     UsageException.check(!paths.contains(""), "A PATH is empty.");
-    Forgetting forgetting = new Forgetting(new SystemScheduler());
+    Forgetting forgetting = new Forgetting(new SystemScheduler(), soleWriter.isGiven);
     if (reopenAt == null) {
       forget(forgetting);
     } else {
@@ -73,31 +72,18 @@ final class ForgetCommand implements Callable<Integer> {
   }
 
   private void forget(Forgetting forgetting) throws IOException, InterruptedException {
-    int files = 0;
-    int claims = 0;
-    int parts = 0;
-    for (String path : paths) {
-      Location location = Invocation.current().location(path);
-      if (Forgetting.isOfRun(location)) {
-        claims += forgetting.run(location) ? 1 : 0;
-      } else {
-        int lostParts = forgetting.parts(location, id);
-        parts += lostParts;
-        files +=
-            id != null && location.isFolder()
-                ? forgetting.id(location, id)
-                : forgetting.deleted(location);
-        if (lostParts == 0) {
-          Forgetting.checkRecorded(location);
-        }
-      }
-    }
+    List<Location> locations = paths.stream().map(Invocation.current()::location).toList();
+    Forgetting.Result result = forgetting.all(locations, id);
     printer.print(
-        new Report(files, claims, parts),
+        result,
         "Forgot %s%s and %s."
-            .formatted(
-                counted(files, "missing file"),
-                parts == 0 ? "" : ", " + counted(parts, "missing part"),
-                counted(claims, "unfinished run")));
+                .formatted(
+                    counted(result.files(), "missing file"),
+                    result.parts() == 0 ? "" : ", " + counted(result.parts(), "missing part"),
+                    counted(result.claims(), "unfinished run"))
+            + (result.closed() == 0
+                ? ""
+                : " No run can write to %s until you give forget --reopen N."
+                    .formatted(counted(result.closed(), "emptied folder"))));
   }
 }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -33,12 +34,13 @@ final class OutputOptions {
   @Option(names = "--out", paramLabel = "DIR", description = "A folder, or - for standard output.")
   @Nullable String out;
 
-  @Option(
-      names = "--sync",
-      description = "Flush the output to disk before finishing. It is the default.")
+  /** It has no effect, since flushing is the default. */
+  @Option(names = "--sync", hidden = true)
   boolean sync;
 
-  @Option(names = "--no-sync", description = "Don't, so a power failure may cut the output.")
+  @Option(
+      names = "--no-sync",
+      description = "Don't flush the output, so a power failure may cut it.")
   boolean noSync;
 
   @Option(
@@ -62,9 +64,7 @@ final class OutputOptions {
       description = "Add an input even if the folder has its bytes under another name.")
   boolean allowCopies;
 
-  /** Only to say what has taken its place. */
-  @Option(names = "--replace-partitions", hidden = true)
-  boolean replacePartitions;
+  @Mixin final SoleWriterOption soleWriter = new SoleWriterOption();
 
   @Spec(Spec.Target.MIXEE)
   @Nullable CommandSpec command;
@@ -96,13 +96,9 @@ final class OutputOptions {
   private void checkUsage(String name, @Nullable String id) {
     UsageException.check(!(sync && noSync), "Give --sync or --no-sync, and not both.");
     UsageException.check(
-        !Job.sumsUp(name) || !(replacePartitions || append || revision != null),
-        "Each run of %s replaces the last, so it takes no --revision, --append or".formatted(name)
-            + " --replace-partitions. Leave that out, and give files that must stay their own --out.");
-    UsageException.check(
-        !replacePartitions,
-        "--replace-partitions has become --revision N. Give --revision 2 to restate a folder, and"
-            + " the same number to each retry. To restate one partition, make that the --out.");
+        !Job.sumsUp(name) || !(append || revision != null),
+        "Each run of %s replaces the last, so it takes no --revision or --append.".formatted(name)
+            + " Leave that out, and give files that must stay their own --out.");
     UsageException.check(
         !append || id != null,
         "--append needs an --id, which names the files that it adds. Give a retry the same one.");
@@ -161,6 +157,7 @@ final class OutputOptions {
       case APPEND -> append;
       case ALLOW_COPIES -> allowCopies;
       case OVERWRITE -> overwrite;
+      case SOLE_WRITER -> soleWriter.isGiven;
     };
   }
 

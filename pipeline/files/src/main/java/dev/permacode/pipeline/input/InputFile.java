@@ -2,8 +2,6 @@ package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.Source;
 import dev.permacode.store.Location;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +21,5 @@ public record InputFile(
 
   public InputFile renamed(String outputName) {
     return new InputFile(outputName, source, real, listed);
-  }
-
-  /** By the path that it was given as, or by its real one, which workers use. */
-  public boolean isNamedIn(String message) {
-    return Stream.concat(Stream.of(source.location()), Stream.ofNullable(real))
-        .map(Location::toString)
-        .filter(message::contains)
-        .anyMatch(
-            path -> Pattern.compile(Pattern.quote(path) + "(?![.-]?\\w)").matcher(message).find());
   }
 }

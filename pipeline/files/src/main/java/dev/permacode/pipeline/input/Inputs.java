@@ -123,6 +123,10 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
       if (codes && !selection.allowIncomplete()) {
         outputs.checkNoneAborted(search);
       }
+      if (found.isEmpty() && outputs.hasVanished(search.path)) {
+        // It counts as a folder with no files does, so that its count is 0.
+        inputs.folders.add(outputs.realOf(search.path));
+      }
       inputs.files.addAll(found);
       inputs.folders.addAll(search.folders.keySet());
     }
@@ -142,7 +146,9 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
       }
     }
     for (Search.Found file : search.files) {
-      if (outputs.listingOf(file.location()) == null) {
+      if (outputs.hasVanished(file.location())) {
+        continue;
+      } else if (outputs.listingOf(file.location()) == null) {
         checkUnlisted(file, outputs);
       }
       byName.put(file.name(), file);

@@ -51,6 +51,7 @@ final class Outputs {
 
   private final Set<Location> outputFolders = new HashSet<>();
   private final Map<Location, List<Listed>> listings = new HashMap<>();
+  private final Set<Location> vanished = new HashSet<>();
   private final Map<Search, List<String>> namesBelow = new HashMap<>();
 
   /** The folders that are read with all that is below them. A glob's is in no search. */
@@ -176,6 +177,9 @@ final class Outputs {
     List<Manifest> manifests = touched ? manifestsIn(output) : earlierManifestsAbove(output);
     boolean isRead = trees.containsKey(folder) || unmatched.contains(folder) || codes;
     for (Manifest manifest : manifests) {
+      if (manifest.place() instanceof Manifest.Revised place) {
+        place.vanished().forEach(name -> vanished.add(folder.resolve(name)));
+      }
       for (String name : manifest.files().keySet()) {
         Location file = entryOf(folder.resolve(name));
         listings
@@ -322,6 +326,13 @@ final class Outputs {
       }
     }
     return null;
+  }
+
+  /** Whether the file is the empty bitmap of a group that its folder no longer has. */
+  boolean hasVanished(Location file) throws IOException {
+    return !vanished.isEmpty()
+        && listingOf(file) == null
+        && !Collections.disjoint(vanished, aliasesOf(file));
   }
 
   /** The names, relative to the search's PATH, of the files that manifests put below it. */

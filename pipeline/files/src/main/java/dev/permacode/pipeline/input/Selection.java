@@ -106,11 +106,6 @@ public record Selection(
     return digestOf(paths, options);
   }
 
-  /** Stands for the PATHs as they were given, whatever their patterns match. */
-  public String digestAsGiven() throws IOException {
-    return digestOf(given);
-  }
-
   private static String digestOf(List<Location> paths, @Nullable Object... options)
       throws IOException {
     List<String> words = new ArrayList<>(Arrays.stream(options).map(String::valueOf).toList());

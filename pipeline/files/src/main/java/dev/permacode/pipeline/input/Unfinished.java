@@ -81,7 +81,7 @@ public record Unfinished(
       if (last.serial() != Note.FAILED
           && last.revision() >= Math.max(floor, revisions.getOrDefault(last.idDigest(), 0L))
           && !isReplay(last, last.depth() == 0 ? ofRun : folder.above(last.depth()).notes())
-          && !(ofRun.size() == 1 && hasFinished(folder, last))) {
+          && !folder.above(last.depth()).hasFinished(last.run())) {
         runs.add(
             new Unfinished(
                 folder,
@@ -96,30 +96,8 @@ public record Unfinished(
     return runs;
   }
 
-  /**
-   * A request that was sent twice may bring a note back. But from its first manifest until it has
-   * published everything, a run has at least two notes in its DIR.
-   */
-  private static boolean hasFinished(OutputFolder folder, Note note) throws IOException {
-    OutputFolder top = folder.above(note.depth());
-    return hasManifestOf(note, folder)
-        && (note.depth() == 0 || hasManifestOf(note, top))
-        && top.notes().stream().filter(other -> other.run().equals(note.run())).count() < 2;
-  }
-
   private static boolean isReplay(Note note, List<Note> inTop) {
     return inTop.contains(note.at(0, Note.REPLAY));
-  }
-
-  private static boolean hasManifestOf(Note note, OutputFolder folder) throws IOException {
-    for (ManifestName name : folder.manifestNames(note.idDigest())) {
-      if (name.revision() == note.revision()
-          && name.part().index() == note.part()
-          && folder.read(name).revised().run().equals(note.run())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Those of the releases before revisions. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param files the drafts to publish, by their files' names
  * @param manifests the same, to be published last
  * @param checksums of those drafts whose names are taken, so that being there shows nothing
+ * @param adopted the files that were there before the log, by their manifests' names
  */
 public record LogEntry(
     String run,
@@ -36,7 +37,8 @@ public record LogEntry(
     List<String> delete,
     Map<String, String> files,
     SortedMap<String, String> manifests,
-    Optional<Map<String, String>> checksums) {
+    Optional<Map<String, String>> checksums,
+    Optional<Map<String, Set<String>>> adopted) {
   static final LogEntry NONE = setting("", State.NEW);
 
   /** What an entry says of a manifest that never came, or has gone. Some files may be there. */
@@ -178,7 +180,15 @@ public record LogEntry(
   /** One that touches only drafts. */
   public static LogEntry discarding(String run, State state, List<String> drafts) {
     return new LogEntry(
-        run, state, List.of(), drafts, List.of(), Map.of(), new TreeMap<>(), Optional.empty());
+        run,
+        state,
+        List.of(),
+        drafts,
+        List.of(),
+        Map.of(),
+        new TreeMap<>(),
+        Optional.empty(),
+        Optional.empty());
   }
 
   /** Not so for those of {@code adopt}, {@code forget} and 0.5.0. */
@@ -206,6 +216,9 @@ public record LogEntry(
                     lost ->
                         ManifestName.parse(lost.getKey()) != null
                             && lost.getValue().files.stream().allMatch(Manifest::isPlainName))
+            && entry.adopted.orElse(Map.of()).values().stream()
+                .flatMap(Set::stream)
+                .allMatch(Manifest::isPlainName)
             && Stream.concat(entry.discard.stream(), entry.drafts())
                 .allMatch(OutputFolder::isDraft);
     if (!isSafe) {

@@ -45,6 +45,11 @@ public record ManifestName(String idDigest, long revision, Part part, boolean be
         : null;
   }
 
+  /** The name to retire when no run of that id and revision may write to the folder again. */
+  public static String retirementOf(String idDigest, long revision) {
+    return PREFIX + idDigest + "-r" + revision;
+  }
+
   @Override
   public String toString() {
     return PREFIX

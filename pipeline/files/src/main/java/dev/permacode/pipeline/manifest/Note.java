@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param depth of the folder below the run's DIR
  * @param serial the number of the survey that it follows, or one of the constants
  * @param madeFolders how many, from DIR upwards, were made before it was known who may read them
- * @param files how many the run had when it went to commit or publish them; or else 0
+ * @param files how many the note names, or 0
  * @param label the id, if that is fit for a file's name; or else empty
  */
 public record Note(
@@ -47,12 +47,10 @@ public record Note(
    * The text of some of a run's notes in its DIR, which tells its retry from other runs.
    *
    * @param startedMicros when a {@code bitmap} or {@code export} started, by its own clock; or 0
-   * @param paths a digest of its PATHs, if it has listed them
-   * @param names of its files below DIR. A {@link #LISTED} note, which anyone may read, has
-   *     digests. So has a {@link #GIVEN} note of the PATHs, and a {@link #FAILED} one of the inputs
-   *     at fault.
+   * @param names of its files below DIR. A {@link #LISTED} note, which anyone may read, has digests
+   *     of them, and a {@link #GIVEN} note has digests of the PATHs.
    */
-  public record Work(int parts, long startedMicros, String paths, List<String> names) {}
+  public record Work(int parts, long startedMicros, List<String> names) {}
 
   private static final String LABEL = "[\\w=+@-]{0,64}";
   private static final Pattern NAME =

@@ -34,6 +34,7 @@ public record OutputFolder(Location location) {
   private static final String NOTES = "open";
   private static final String DRAFTS = "drafts";
   private static final String RETIRED = "gone";
+  private static final String FINISHED = "done";
   private static final Pattern ENTRY = Pattern.compile("_[0-9]{1,18}");
   private static final Pattern DRAFT = Pattern.compile("_([0-9a-f]{16})_[0-9]+");
   private static final Pattern BIN = Pattern.compile("_bin_([0-9]{1,18})_[0-9a-f]{16}");
@@ -94,7 +95,7 @@ public record OutputFolder(Location location) {
   /** Makes it, and the folders above it. Whoever may write to it may then write to its records. */
   public void make(Audience audience) throws IOException {
     location.resolve(RECORDS).makeLikeParent(audience);
-    for (String name : List.of(LOG, NOTES, DRAFTS, RETIRED)) {
+    for (String name : List.of(LOG, NOTES, DRAFTS, RETIRED, FINISHED)) {
       area(name).makeLikeParent(audience);
     }
   }
@@ -190,10 +191,21 @@ public record OutputFolder(Location location) {
       LogEntry entry = entry(number);
       entry.delete().forEach(files::remove);
       for (String manifest : entry.manifests().keySet()) {
-        files.computeIfAbsent(manifest, _ -> new TreeSet<>()).addAll(entry.files().keySet());
+        files
+            .computeIfAbsent(manifest, _ -> new TreeSet<>())
+            .addAll(
+                entry.adopted().orElse(Map.of()).getOrDefault(manifest, entry.files().keySet()));
       }
     }
     return files;
+  }
+
+  /** The manifests that 0.5.0 or 0.6.0 adopted, whose files the log therefore doesn't name. */
+  public Set<String> adoptedWithoutFiles() throws IOException {
+    LogEntry first = hasWholeLog() ? entry(1) : LogEntry.NONE;
+    return first.isOfARun() || first.adopted().isPresent() || !first.files().isEmpty()
+        ? Set.of()
+        : first.manifests().keySet();
   }
 
   /** Those that its log has published. It reads every entry. */
@@ -271,6 +283,16 @@ public record OutputFolder(Location location) {
     } catch (NoSuchFileException ended) {
       return null;
     }
+  }
+
+  /** Records that a run with this folder as its DIR has published everything. */
+  public void recordFinished(String run) throws IOException {
+    var _ = area(FINISHED).resolve("_" + run).create(Audience.EVERYONE, new byte[0]);
+  }
+
+  /** The notes of such a run never count. A request that was sent twice may bring them back. */
+  public boolean hasFinished(String run) throws IOException {
+    return area(FINISHED).resolve("_" + run).status() != null;
   }
 
   /** The folder whose note that file is. */

@@ -2,7 +2,6 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.input.Unfinished;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
@@ -94,8 +93,8 @@ public final class Adoption {
   /** The jobs that would have another's id in some folder. */
   private final Set<String> namesakes = new HashSet<>();
 
-  private Adoption(Location top, Scheduler scheduler) {
-    writer = new LogWriter(scheduler, true, COMMAND);
+  private Adoption(Location top, Scheduler scheduler, boolean isSoleWriter) {
+    writer = new LogWriter(scheduler, true, COMMAND, isSoleWriter);
     this.top = top;
   }
 
@@ -141,16 +140,13 @@ public final class Adoption {
   }
 
   /** Of the folder and all below it. After a failure, running it again finishes it. */
-  public static Result adopt(Location top) throws IOException {
-    return adopt(top, new SystemScheduler());
-  }
-
-  static Result adopt(Location top, Scheduler scheduler) throws IOException {
+  public static Result adopt(Location top, Scheduler scheduler, boolean isSoleWriter)
+      throws IOException {
     if (!top.isFolder()) {
       throw PermacodeException.invalid(top + " is not a folder. Give an earlier command's --out.");
     }
     checkNoneAbove(top);
-    return new Adoption(top, scheduler).run();
+    return new Adoption(top, scheduler, isSoleWriter).run();
   }
 
   private Result run() throws IOException {
@@ -298,8 +294,10 @@ public final class Adoption {
             .map(Found::audience)
             .reduce(Audience.EVERYONE, Audience::and);
     folder.make(audience);
+    writer.checkIsFenced(folder);
     LogEntry.State state = LogEntry.State.NEW.excusing(partsWithdrawnAmong(own));
     SortedMap<String, String> drafts = new TreeMap<>();
+    Map<String, Set<String>> files = new TreeMap<>();
     Set<String> ids = new HashSet<>();
     Set<String> retired = new TreeSet<>(withdrawn.getOrDefault(below, Set.of()));
     for (Share share : sharesIn(below)) {
@@ -316,6 +314,7 @@ public final class Adoption {
               share.files);
       ManifestName name = manifest.name(!share.of.fileName.endsWith(".json"));
       drafts.put(name.toString(), writer.draft(folder, name, manifest, share.of.audience));
+      files.put(name.toString(), share.files.keySet());
       state = state.having(manifest.origin());
       ids.add(id);
     }
@@ -345,7 +344,8 @@ public final class Adoption {
             earlier,
             Map.of(),
             drafts,
-            Optional.empty());
+            Optional.empty(),
+            Optional.of(files));
     if (!writer.append(folder, head, entry, audience)) {
       writer.discardLooseDrafts();
       throw PermacodeException.invalid(

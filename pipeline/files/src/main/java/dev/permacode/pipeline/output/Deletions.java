@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.input.Floors;
-import dev.permacode.pipeline.input.Globs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -65,9 +64,14 @@ final class Deletions {
     Location parent = real.parent();
     if (!real.isFolder() && parent != null && hasHad(new OutputFolder(parent), real.name())) {
       forgotten += forgetIn(new OutputFolder(parent), real.name(), 0);
-    } else if (parent != null && !partitions.containsKey(real) && mayHaveBeenAnOutput(real)) {
-      // It may have held more than the partitions that are named above.
-      itself = forgetIn(new OutputFolder(real), null, leastRevision(real, 1, floors));
+    } else if (real.isFolder()
+        ? isToBeClosed(real)
+        : !partitions.containsKey(real) && mayHaveBeenAnOutput(real)) {
+      // It may have held more than its records and the partitions that are named above tell.
+      itself =
+          close(
+              new OutputFolder(real),
+              leastRevision(real, partitions.getOrDefault(real, 1L), floors));
     }
     for (Location folder : folders) {
       Long named = partitions.get(folder);
@@ -75,6 +79,44 @@ final class Deletions {
       forgotten += forgetIn(new OutputFolder(folder), null, revision);
     }
     return Math.max(forgotten, itself);
+  }
+
+  private static boolean isToBeClosed(Location folder) throws IOException {
+    return holdsNothing(folder) && !Forgetting.hasOnlyBeenBegun(folder);
+  }
+
+  /** Whether there is no file or manifest at or below the folder, whatever its logs say. */
+  private static boolean holdsNothing(Location folder) throws IOException {
+    for (var entry : folder.list("").entrySet()) {
+      Location inner = folder.resolve(entry.getKey());
+      boolean isNothing =
+          entry.getValue().kind() == Location.Kind.FOLDER
+              ? inner.name().equals(OutputFolder.RECORDS)
+                  || (inner.real().equals(inner) && holdsNothing(inner))
+              : !FileNames.isPlain(inner.name()) && !ManifestName.isManifest(inner.name());
+      if (!isNothing) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns how many files it was known to have had, or 1. A closed one gives 0. */
+  private int close(OutputFolder folder, long revision) throws IOException {
+    int files = forgetIn(folder, null, revision);
+    if (folder.head().state().isClosed() || !holdsNothing(folder.location())) {
+      return files;
+    }
+    writer.change(
+        folder,
+        Audience.EVERYONE,
+        head -> {
+          long highest = Math.max(revision, FolderChange.highestRevision(folder, head, ""));
+          highest = Math.max(highest, folder.highestRevisionEver(""));
+          return LogEntry.setting(
+              writer.run, head.state().raisedTo(highest + 1, Optional.empty()).withClosed(true));
+        });
+    return Math.max(1, files);
   }
 
   /** What lay below a restated folder had its revision. A floor that forget set has no owner. */
@@ -94,26 +136,14 @@ final class Deletions {
 
   /** Nothing above a folder that was its own DIR names it. But it has others beside it. */
   private static boolean mayHaveBeenAnOutput(Location gone) throws IOException {
-    OutputFolder parent = new OutputFolder(Objects.requireNonNull(gone.parent()));
-    return !FileNames.hasKnownEnding(gone.name())
+    Location parent = gone.parent();
+    return parent != null
+        && gone.status() == null
+        && !FileNames.hasKnownEnding(gone.name())
         && !isPattern(gone)
-        && (!gone.isFolder() || isLikeItsNeighbours(gone, parent.location()))
-        && !isRecorded(gone)
-        && (parent.hasRecords() || !Destinations.outputFoldersBelow(parent.location()).isEmpty());
-  }
-
-  /** Any other empty folder may be a table or a day, whose next hour is yet to come. */
-  private static boolean isLikeItsNeighbours(Location emptied, Location parent) throws IOException {
-    boolean mayBe = Globs.isOneOfMany(emptied.name()) && isEmptied(emptied);
-    for (String name : mayBe ? parent.names() : Set.<String>of()) {
-      OutputFolder beside = new OutputFolder(parent.resolve(name));
-      if (beside.location().isFolder()
-          && beside.hasRecords()
-          && !NameOwners.dataIn(beside).isEmpty()) {
-        return true;
-      }
-    }
-    return false;
+        && !isRetired(gone)
+        && (new OutputFolder(parent).hasRecords()
+            || !Destinations.outputFoldersBelow(parent).isEmpty());
   }
 
   /** A shell passes one on as it is once its matches have been deleted. */
@@ -138,12 +168,12 @@ final class Deletions {
     return true;
   }
 
-  /** Whether a run that would write the path again meets a record of it. */
-  static boolean isRecorded(Location path) throws IOException {
+  /** Whether it is a file that no run may write again. */
+  static boolean isRetired(Location path) throws IOException {
     Location parent = path.real().parent();
-    return !isEmptied(path)
-        || (parent != null
-            && !new OutputFolder(parent).retiredAmong(Set.of(path.name())).isEmpty());
+    return parent != null
+        && path.status() == null
+        && !new OutputFolder(parent).retiredAmong(Set.of(path.name())).isEmpty();
   }
 
   /** The folders that a DIR's manifests name, each with the highest revision of those. */
@@ -233,10 +263,15 @@ final class Deletions {
     return new Gone(all, files, lost, file == null && isAll);
   }
 
-  /** As an hour's files expire by age, beside later hours'. */
+  /**
+   * The names to retire for hours that have expired with their manifests, beside later hours. Where
+   * the log doesn't name an hour's files, its id's whole revision is retired.
+   */
   private static Set<String> goneWithTheirManifests(
       OutputFolder folder, LogEntry.State state, Set<ManifestName> present) throws IOException {
     Set<String> names = new TreeSet<>();
+    Set<String> unlogged = folder.adoptedWithoutFiles();
+    Set<String> revisions = new TreeSet<>();
     folder
         .filesByLog()
         .forEach(
@@ -244,9 +279,13 @@ final class Deletions {
               ManifestName name = ManifestName.parse(manifest);
               if (name != null && name.revision() >= state.floor() && !present.contains(name)) {
                 names.addAll(files);
+                if (unlogged.contains(manifest)) {
+                  revisions.add(ManifestName.retirementOf(name.idDigest(), name.revision()));
+                }
               }
             });
     names.removeIf(name -> OutputFolder.isBookkeeping(name) || state.hasLost(name));
+    names.addAll(revisions);
     folder.retiredAmong(names).forEach(names::remove);
     return Published.absent(folder.location(), names);
   }
@@ -293,7 +332,7 @@ final class Deletions {
       }
       state = state.raisedTo(highest + 1, Optional.empty());
     }
-    if (endsASum(gone, state)) {
+    if (isEmptiedBy(gone, folder, state)) {
       state = state.withClosed(true);
     }
     return new LogEntry(
@@ -304,16 +343,23 @@ final class Deletions {
         List.of(),
         Map.of(),
         drafts,
+        Optional.empty(),
         Optional.empty());
   }
 
-  /** No floor stops a retry of {@code bitmap} or {@code export}, which takes the next revision. */
-  private static boolean endsASum(Gone gone, LogEntry.State state) {
-    boolean isSummedUp =
+  /**
+   * Whether the folder must be closed. No floor stops a retry of {@code bitmap} or {@code export},
+   * which takes the next revision, and once the manifests have gone any command may have written
+   * it.
+   */
+  private static boolean isEmptiedBy(Gone gone, OutputFolder folder, LogEntry.State state)
+      throws IOException {
+    boolean mayBeASum =
         gone.manifests.isEmpty()
-            ? state.isSummedUp() && state.lostManifests().isEmpty()
+            ? state.lostManifests().isEmpty()
+                && (state.isSummedUp() || holdsNothing(folder.location()))
             : gone.manifests.values().stream().allMatch(it -> Job.sumsUp(it.job().command()));
-    return isSummedUp
+    return mayBeASum
         && (gone.isAll || !gone.files.isEmpty())
         && namesIn(gone.manifests).allMatch(gone.files::contains);
   }

@@ -48,25 +48,32 @@ final class Destinations {
   private final Location top;
   private final OutputPlan plan;
   private final Job job;
+  private final boolean retiresNames;
   private final Set<Location> inputs;
   private final List<String> names;
   private final Map<String, Map<String, Integer>> byFolder = new TreeMap<>();
   private final Set<String> foldersOfJob;
 
-  Destinations(Location top, OutputRequest request, OutputPlan plan, Set<Location> inputs) {
+  Destinations(Location top, OutputRequest request, OutputPlan plan, Set<Location> inputs)
+      throws IOException {
     this.top = top;
+    retiresNames = request.sumsUp() && !top.publishesByRenaming();
+
     this.plan = plan;
     this.inputs = inputs;
     job =
         plan.job().id().isEmpty() && !request.sumsUp()
             ? plan.job().withId(request.revision().loadId())
             : plan.job();
+    Set<String> retired = retiredAmong(plan.namesOfJob().collect(toSet()));
     names =
         plan.files().stream()
             .map(file -> file.name().substring(Manifest.folderOf(file.name()).length()))
             .map(
                 name ->
-                    request.sumsUp() || keepsName(name) ? name : request.revision().nameFor(name))
+                    (request.sumsUp() && !retired.contains(name)) || keepsName(name)
+                        ? name
+                        : request.revision().nameFor(name))
             .toList();
     for (int index = 0; index < names.size(); index++) {
       byFolder.computeIfAbsent(belowOf(index), _ -> new TreeMap<>()).put(names.get(index), index);
@@ -79,6 +86,23 @@ final class Destinations {
   /** A bitmap's name is its group, so no revision may change it. */
   static boolean keepsName(String name) {
     return BitmapFormat.of(name) != null;
+  }
+
+  /**
+   * Whether a name of a table or an export is never used again once it has been deleted. That is so
+   * in an object store, which has no {@link Bins} to stop a deletion that has stalled.
+   */
+  boolean retiresNames() {
+    return retiresNames;
+  }
+
+  /** Those of the names that {@link #retiresNames} rules out in DIR. */
+  Set<String> retiredAmong(Set<String> wanted) throws IOException {
+    Set<String> changeable =
+        wanted.stream().filter(name -> retiresNames && !keepsName(name)).collect(toSet());
+    return changeable.isEmpty()
+        ? Set.of()
+        : Set.copyOf(new OutputFolder(top).retiredAmong(changeable));
   }
 
   long listing() {

@@ -54,6 +54,9 @@ final class FolderChange {
   /** The data files that go. */
   final Set<String> deleted = new TreeSet<>();
 
+  /** The bitmaps that become empty. A deletion could stall, and then hit a later run's bitmap. */
+  final Set<String> vanished = new TreeSet<>();
+
   final List<String> drafts;
   final List<Note> endedNotes;
   final RevisionAdvice advice;
@@ -114,6 +117,10 @@ final class FolderChange {
     }
     judgeManifests();
     replaced.values().forEach(manifest -> replacedFiles.addAll(manifest.files().keySet()));
+    for (Manifest manifest : replaced.values()) {
+      Set<String> empty = manifest.revised().vanished();
+      replacedFiles.addAll(takes ? empty : names.nobodysAmong(empty));
+    }
     for (var lost : state.lostManifests().entrySet()) {
       judge(Objects.requireNonNull(ManifestName.parse(lost.getKey())), lost.getValue());
     }
@@ -128,6 +135,15 @@ final class FolderChange {
     }
     for (String name : deleted) {
       checkIsNoInput(name);
+    }
+    if (request.mayWriteBitmaps()
+        && target.files().keySet().stream().allMatch(Destinations::keepsName)) {
+      deleted.stream()
+          .filter(Destinations::keepsName)
+          .filter(replacedFiles::contains)
+          .forEach(vanished::add);
+      deleted.removeAll(vanished);
+      vanished.removeAll(Published.absent(folder.location(), vanished));
     }
     // Drafts come first, since a run has a note before it has any draft.
     drafts = folder.drafts();
@@ -151,7 +167,7 @@ final class FolderChange {
         && floors.closing(folder.location(), head.state()).isEmpty();
   }
 
-  /** Those that it ends at its own revision. */
+  /** The notes of earlier tries of this revision, which this run will delete. */
   Stream<Note> retriedNotes() {
     return endedNotes.stream().filter(note -> note.revision() == revision.number());
   }
@@ -386,6 +402,9 @@ final class FolderChange {
   private void checkNames() throws IOException {
     var _ = takenNames();
     if (request.sumsUp()) {
+      if (!destinations.retiredAmong(target.files().keySet()).isEmpty()) {
+        throw Refusal.overtaken(folder);
+      }
       return;
     } else if (!takes) {
       names.checkNoNamesake(replacedFiles);
@@ -394,8 +413,14 @@ final class FolderChange {
     // A new revision can give a bitmap no new name.
     added.removeIf(
         name -> Destinations.keepsName(name) && (earlier == null || replacedFiles.contains(name)));
+    String ofRevision = ManifestName.retirementOf(revision.idDigest(), revision.number());
+    added.add(ofRevision);
     List<String> retired = folder.retiredAmong(added);
-    if (!retired.isEmpty()) {
+    if (retired.contains(ofRevision)) {
+      throw Refusal.withNoGap(
+          "This id's files in %s were forgotten. To bring them back, give --revision %d."
+              .formatted(folder, advice.nextRevision()));
+    } else if (!retired.isEmpty()) {
       throw Refusal.of(
           "%s was forgotten or restated, and its name is not used again. Leave out its input,"
                   .formatted(folder.location().resolve(retired.getFirst()))
@@ -463,13 +488,14 @@ final class FolderChange {
     return new LogEntry(
         run,
         state,
-        // Another id could take such a name, and then lose it to a deletion that had stalled.
-        List.copyOf(takes ? deletedStrangers : deleted),
+        // A later run could take such a name, and then lose it to a deletion that had stalled.
+        List.copyOf(takes && !destinations.retiresNames() ? deletedStrangers : deleted),
         drafts.stream().filter(draft -> !living.contains(OutputFolder.runOf(draft))).toList(),
         List.copyOf(delete),
         files,
         new TreeMap<>(manifests),
-        Optional.of(new TreeMap<>(checksums)));
+        Optional.of(new TreeMap<>(checksums)),
+        Optional.empty());
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static dev.permacode.pipeline.output.OutputRequest.Option.APPEND;
 import static dev.permacode.pipeline.output.OutputRequest.Option.NO_SYNC;
+import static dev.permacode.pipeline.output.OutputRequest.Option.SOLE_WRITER;
 
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
@@ -64,13 +65,14 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** Once it has found them. */
   @Nullable Inputs inputs;
 
+  private List<Location> paths = List.of();
   private boolean isReplay;
 
   private FolderOutlet(Location folder, OutputRequest given, Instant started, Scheduler scheduler)
       throws IOException {
     this.scheduler = scheduler;
     top = new OutputFolder(folder);
-    writer = new LogWriter(scheduler, !given.has(NO_SYNC), given.command());
+    writer = new LogWriter(scheduler, !given.has(NO_SYNC), given.command(), given.has(SOLE_WRITER));
     folder.resolve(OutputFolder.RECORDS).checkWritable();
     boolean isThere = folder.isFolder();
     if (isThere && !top.hasRecords()) {
@@ -199,6 +201,7 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   /** Holds a retry to these PATHs, should the run end before it has listed them. */
   public void noteGiven(List<Location> paths) {
+    this.paths = paths;
     try {
       List<String> reals = new ArrayList<>();
       for (Location path : paths) {
@@ -255,26 +258,19 @@ public final class FolderOutlet implements Outlet, Closeable {
     return new Gap(top, request, inputs == null ? List.of() : inputs.files()).isLeft();
   }
 
-  /** For a run that has ended so. Whoever puts right what it blames may change that input. */
+  /**
+   * For a run that has failed. If its only PATH is not there, it has no input for a retry to need.
+   */
   public void failedWith(PermacodeException failure) {
     try {
-      if (failure.kind() == PermacodeException.Kind.INVALID && !notes.areWithdrawn()) {
-        despiteInterrupt(this::noteBlame, String.valueOf(failure.getMessage()));
+      if (failure.kind() == PermacodeException.Kind.INVALID
+          && inputs == null
+          && paths.size() == 1
+          && Selection.of(paths.getFirst()).expanded().paths().getFirst().status() == null) {
+        despiteInterrupt(Notes::withdrawGiven, notes);
       }
-    } catch (IOException soARetryNeedsEveryInput) {
-      failure.addSuppressed(soARetryNeedsEveryInput);
-    }
-  }
-
-  private void noteBlame(String message) throws IOException {
-    if (inputs == null) {
-      notes.withdrawGiven();
-    } else {
-      notes.writeAtFault(
-          inputs.files().stream()
-              .filter(file -> file.isNamedIn(message))
-              .map(InputFile::name)
-              .toList());
+    } catch (IOException | PermacodeException soARetryNeedsThatPath) {
+      failure.addSuppressed(soARetryNeedsThatPath);
     }
   }
 
@@ -396,7 +392,7 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   private void noteInputs(Inputs found) throws IOException {
     inputs = found;
-    String paths = found.selection().digestAsGiven();
+
     try {
       isReplay =
           Replays.hasFinished(top.location(), request)
@@ -404,7 +400,7 @@ public final class FolderOutlet implements Outlet, Closeable {
       if (isReplay) {
         notes.writeReplay();
       }
-      notes.writeListed(paths, found.files().stream().map(InputFile::name).toList());
+      notes.writeListed(found.files().stream().map(InputFile::name).toList());
     } catch (IOException e) {
       throw unwritable(e);
     }
@@ -415,15 +411,19 @@ public final class FolderOutlet implements Outlet, Closeable {
     for (Location spelling : top.location().aliases()) {
       plan.files().forEach(file -> checkPartitions(spelling.resolve(file.name()), file.added()));
     }
-    // Parts that share out one listing have no name in common.
+    // Parts that share out one listing have no name in common. Other parts are no sole writer.
     if (request.part().count() > 1 && plan.sharedOut() == null && !top.isSafeToShare()) {
       throw PermacodeException.invalid(
           top
-              + " is on a file system with no hard links, such as a mounted object store, where"
-              + " one part's file could replace another's unnoticed. Share out the input with"
-              + " --split, or write to a local disk or NFS.");
+              + " is in a store that can't keep two writers apart, such as a mounted bucket, so one"
+              + " part's file could replace another's unnoticed. Give the bucket's own s3:// path,"
+              + " or share out the input with --split and add --sole-writer.");
     }
-    return refusing(() -> new FolderOutput(this, plan, cores));
+    return refusing(
+        () -> {
+          writer.checkIsFenced(top);
+          return new FolderOutput(this, plan, cores);
+        });
   }
 
   /** Readers take a folder {@code day=1} for a column, and prefer it to the file's own. */

@@ -58,7 +58,9 @@ final class LogWriter {
   private final Scheduler scheduler;
   private final boolean flushes;
   private final boolean mayDeleteData;
+  private final boolean isSoleWriter;
   private final AtomicInteger draftsNamed = new AtomicInteger();
+  private final AtomicInteger entries = new AtomicInteger();
 
   /** Its drafts that no entry may name, which are therefore its own to discard. */
   private final Set<Location> looseDrafts = ConcurrentHashMap.newKeySet();
@@ -66,7 +68,8 @@ final class LogWriter {
   /** The folders whose drafts are about to be flushed together. */
   private final Map<OutputFolder, Location.ManyDrafts> together = new ConcurrentHashMap<>();
 
-  LogWriter(Scheduler scheduler, boolean flushes, String command) {
+  LogWriter(Scheduler scheduler, boolean flushes, String command, boolean isSoleWriter) {
+    this.isSoleWriter = isSoleWriter;
     this.scheduler = scheduler;
     this.flushes = flushes;
     mayDeleteData = !command.equals(Forgetting.COMMAND) && !command.equals(Adoption.COMMAND);
@@ -124,10 +127,22 @@ final class LogWriter {
     }
   }
 
+  /** Refuses a folder in which two writers could both create one entry. It must have been made. */
+  void checkIsFenced(OutputFolder folder) throws IOException {
+    if (!isSoleWriter && !folder.isSafeToShare()) {
+      throw Refusal.ofRevision(
+          folder
+              + " is in a store that can't keep two writers apart, such as a mounted bucket, or a"
+              + " gateway that lets several writes with If-None-Match succeed at once. Give the"
+              + " bucket's own s3:// path, or if nothing else writes there, add --sole-writer.");
+    }
+  }
+
   /** Appends the entry that the look gives, and looks again if another writer came first. */
   void change(OutputFolder folder, Audience audience, Look<LogEntry> look) throws IOException {
     record Attempt(OutputFolder.Head after, LogEntry entry) {}
     folder.make(audience);
+    checkIsFenced(folder);
     Attempt attempt;
     do {
       attempt = look(folder, head -> new Attempt(head, look.at(head)));
@@ -217,8 +232,14 @@ final class LogWriter {
       looseDrafts.addAll(drafts);
       return false;
     }
+    entries.incrementAndGet();
     carryOut(folder, new OutputFolder.Head(after.number() + 1, entry));
     return true;
+  }
+
+  /** How many it has appended. */
+  int entries() {
+    return entries.get();
   }
 
   private void carryOut(OutputFolder folder, OutputFolder.Head head) throws IOException {

@@ -11,6 +11,7 @@ import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -78,6 +79,12 @@ final class NameOwners {
         checkIsNobodys(other, own);
       }
     }
+  }
+
+  /** Those of the names that no manifest has among its files. */
+  List<String> nobodysAmong(Set<String> some) throws IOException {
+    Set<String> taken = some.isEmpty() ? Set.of() : writers().keySet();
+    return some.stream().filter(name -> !taken.contains(name)).toList();
   }
 
   Set<String> inFolder() throws IOException {

@@ -58,7 +58,7 @@ final class Notes {
     if (parts == 1 && startedMicros == 0) {
       top.write(first);
     } else {
-      top.write(first, new Note.Work(parts, startedMicros, "", List.of()), Audience.EVERYONE);
+      top.write(first, new Note.Work(parts, startedMicros, List.of()), Audience.EVERYONE);
     }
   }
 
@@ -77,7 +77,7 @@ final class Notes {
 
   /** Until it has listed them, only a run with these PATHs can stand in for this one. */
   void writeGiven(List<String> realPaths) throws IOException {
-    given = writeDigests(Note.GIVEN, "", realPaths).names();
+    given = writeDigests(Note.GIVEN, realPaths).names();
   }
 
   List<String> given() {
@@ -88,14 +88,9 @@ final class Notes {
     top.fileOf(first.at(0, Note.GIVEN)).delete();
   }
 
-  /** From here on, only a run with these inputs can. */
-  void writeListed(String paths, List<String> names) throws IOException {
-    listing = writeDigests(Note.LISTED, paths, names);
-  }
-
-  /** A retry may leave these inputs out. */
-  void writeAtFault(List<String> names) throws IOException {
-    var _ = writeDigests(Note.FAILED, "", names);
+  /** From here on, only a run with all of these inputs can stand in for this one. */
+  void writeListed(List<String> names) throws IOException {
+    listing = writeDigests(Note.LISTED, names);
   }
 
   /** Readers heed no note that is below their folder's floor. */
@@ -107,21 +102,21 @@ final class Notes {
     write(top, first.at(0, Note.REPLAY), Audience.EVERYONE);
   }
 
-  private Note.Work writeDigests(int serial, String paths, List<String> names) throws IOException {
+  private Note.Work writeDigests(int serial, List<String> names) throws IOException {
     Note.Work work =
         new Note.Work(
-            parts, startedMicros, paths, names.stream().map(name -> Job.digestOf(name)).toList());
+            parts, startedMicros, names.stream().map(name -> Job.digestOf(name)).toList());
     Note note = first.at(0, serial);
     written.add(new Placed(top, note));
     top.write(note, work, Audience.EVERYONE);
     return work;
   }
 
-  /** From here on, no fault of an input excuses a run that lacks one of these files. */
-  void writeCommitting(List<String> names, Audience audience) throws IOException {
+  /** Unlike digests, names tell a retry which of the files' partitions have been restated since. */
+  void writeNames(List<String> names, Audience audience) throws IOException {
     Note note = first.at(0, serials.incrementAndGet(), names.size());
     written.add(new Placed(top, note));
-    top.write(note, new Note.Work(parts, startedMicros, "", names), audience);
+    top.write(note, new Note.Work(parts, startedMicros, names), audience);
   }
 
   /**
@@ -157,8 +152,9 @@ final class Notes {
     return work;
   }
 
-  Optional<Note.Work> listing() {
-    return Optional.ofNullable(listing);
+  /** The digests of the names of this run's inputs. */
+  List<String> listed() {
+    return listing == null ? List.of() : listing.names();
   }
 
   /** Whether that run, which has published, is known to have begun after this one. */

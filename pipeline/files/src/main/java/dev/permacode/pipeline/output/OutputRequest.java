@@ -20,7 +20,9 @@ public record OutputRequest(
     /** It may remove more than a restatement usually does, and other programs' files. */
     OVERWRITE,
     /** It may add an input whose bytes the folder has under another name. */
-    ALLOW_COPIES
+    ALLOW_COPIES,
+    /** Nothing else writes to the folder, so its store need not keep writers apart. */
+    SOLE_WRITER
   }
 
   public OutputRequest(String command, Revision revision, Part part, Set<Option> options) {
@@ -43,6 +45,10 @@ public record OutputRequest(
   /** Whether its files keep their names, and each run takes the next revision by itself. */
   boolean sumsUp() {
     return Job.sumsUp(command);
+  }
+
+  boolean mayWriteBitmaps() {
+    return command.equals("bitmap") || command.equals("mark");
   }
 
   boolean forgets() {

@@ -52,13 +52,10 @@ record RevisionAdvice(
   }
 
   PermacodeException needsRevision(String cause) throws IOException {
-    return Refusal.of(following(cause));
-  }
-
-  String following(String cause) throws IOException {
-    return "%s. If these are more rows, give --append and a new --id. To replace what is there, give"
-            .formatted(cause)
-        + " --revision %d.".formatted(nextRevision());
+    return Refusal.of(
+        "%s. If these are more rows, give --append and a new --id. To replace what is there, give"
+                .formatted(cause)
+            + " --revision %d.".formatted(nextRevision()));
   }
 
   long nextRevision() throws IOException {

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -17,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a run to the work of the unfinished runs of its revision, whose notes it would end, and
- * keeps it off that of its load's other parts.
+ * Decides whether a run may stand in for the unfinished runs of its id and revision, whose notes it
+ * would end. It needs all of their inputs, and their number of parts. This also keeps a run off the
+ * names of its load's other parts.
  */
 final class StandIn {
   private final OutputFolder top;
@@ -31,7 +32,7 @@ final class StandIn {
   private final LogWriter writer;
   private final Set<String> names;
   private final List<OutputPlan.File> written;
-  private final boolean sharesOut;
+
   private final @Nullable Inputs inputs;
 
   StandIn(FolderOutlet outlet, OutputPlan plan) {
@@ -41,31 +42,28 @@ final class StandIn {
     writer = outlet.writer;
     inputs = outlet.inputs;
     written = plan.files();
-    sharesOut = plan.sharedOut() != null;
+
     names = plan.namesOfJob().collect(toSet());
   }
 
-  /** Refuses a run that would leave some of it undone. The change is DIR's. */
+  /** Refuses a run that would leave some of their work undone. The change is DIR's. */
   void check(FolderChange change) throws IOException {
-    List<Note> listings = new ArrayList<>();
     for (List<Note> ofRun : runsRetriedBy(change)) {
-      Optional<Note> listing = onlyListingOf(ofRun);
-      listing.ifPresent(listings::add);
-      Optional<String> undone = listing.isPresent() ? Optional.empty() : undoneOf(ofRun);
-      if (undone.isPresent()) {
-        throw keptFor(change, ofRun.getFirst(), undone.get());
+      Optional<String> difference = differenceFrom(ofRun);
+      Note note = ofRun.getFirst();
+      if (difference.isPresent() && !top.hasFinished(note.run())) {
+        // The other run's notes keep readers out, so this run leaves none.
+        throw Refusal.withNoGap(
+            ("%s is kept for %s, which %s and did not finish. Run that again, or replace it with"
+                    + " --revision %d. If these are more rows, give --append and a new --id."
+                    + " If that run is not wanted any more, run: permacode forget %s")
+                .formatted(
+                    top,
+                    note.describe(),
+                    difference.get(),
+                    change.advice.nextRevision(),
+                    top.fileOf(note)));
       }
-    }
-    new Listings(request, notes, change, sharesOut).check(listings, false);
-  }
-
-  /** No part commits before all have listed their inputs, so none is still to come. */
-  void checkAfterCommit(FolderChange change) throws IOException {
-    if (request.part().count() > 1 && !sharesOut) {
-      new Listings(request, notes, change, false)
-          .check(
-              runsRetriedBy(change).stream().flatMap(run -> onlyListingOf(run).stream()).toList(),
-              true);
     }
   }
 
@@ -78,22 +76,6 @@ final class StandIn {
         .stream()
         .filter(ofRun -> ofRun.stream().noneMatch(note -> note.serial() == Note.REPLAY))
         .toList();
-  }
-
-  /** Of a run that listed its inputs, and never came to commit or publish. */
-  private static Optional<Note> onlyListingOf(List<Note> ofRun) {
-    return ofRun.stream().anyMatch(note -> note.files() > 0)
-        ? Optional.empty()
-        : ofRun.stream().filter(note -> note.serial() == Note.LISTED).findFirst();
-  }
-
-  /** The other run's notes keep readers out. */
-  static PermacodeException keptFor(FolderChange change, Note note, String undone)
-      throws IOException {
-    return Refusal.withNoGap(
-        change.advice.following(
-            "%s is kept for %s, which %sdid not finish. Run that again (if it is not wanted any more, run: permacode forget %s)"
-                .formatted(change.folder, note.describe(), undone, change.folder.fileOf(note))));
   }
 
   /** Once this run has published, a partition's own run may have nothing left to add. */
@@ -133,44 +115,44 @@ final class StandIn {
         });
   }
 
-  private Optional<String> undoneOf(List<Note> ofRun) throws IOException {
-    boolean isSameCommand = ofRun.getFirst().command().equals(request.command());
-    for (Note note : ofRun) {
-      if (note.files() > 0) {
-        Optional<Note.Work> work = notes.workOf(note);
-        List<String> lacking = lacking(work.map(Note.Work::names).orElse(List.of()));
-        if (!lacking.isEmpty() || (work.isEmpty() && note.files() > names.size())) {
-          return Optional.of(
-              "had %s%s and "
-                  .formatted(
-                      note.files() == 1 ? "a file" : "%,d files".formatted(note.files()),
-                      lacking.isEmpty()
-                          ? ""
-                          : " (this lacks " + FolderChange.describe(lacking) + ")"));
-        }
-        return isSameCommand || work.isPresent() ? Optional.empty() : Optional.of("");
-      }
-    }
-    if (!isSameCommand) {
-      return Optional.of("");
-    }
-    Optional<Note.Work> given = workAmong(ofRun, Note.GIVEN);
-    // A part may be run again on a machine that has its files elsewhere.
+  /**
+   * What that run had and this one lacks, by the most exact of its notes: the names of its files,
+   * or else digests of those, or else digests of its PATHs.
+   */
+  private Optional<String> differenceFrom(List<Note> ofRun) throws IOException {
+    Optional<Note.Work> named = workAmong(ofRun, note -> note.files() > 0);
+    Optional<Note.Work> listed = workAmong(ofRun, note -> note.serial() == Note.LISTED);
+    Optional<Note.Work> given = workAmong(ofRun, note -> note.serial() == Note.GIVEN);
     int parts = request.part().count();
-    return given.isEmpty()
-            || (parts > 1 && given.get().parts() == parts)
-            || placesRead().containsAll(given.get().names())
-        ? Optional.empty()
-        : Optional.of("had other PATHs and ");
+    int partsThen = named.or(() -> listed).or(() -> given).map(Note.Work::parts).orElse(parts);
+    if (partsThen != parts) {
+      return Optional.of("had %,d part%s".formatted(partsThen, partsThen == 1 ? "" : "s"));
+    } else if (named.isPresent()) {
+      List<String> lacking = lacking(named.get().names());
+      return lacking.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              "had other inputs (this lacks %s)".formatted(FolderChange.describe(lacking)));
+    } else if (listed.isPresent()) {
+      List<String> digests = listed.get().names();
+      Set<String> own = Set.copyOf(notes.listed());
+      long lacking = digests.stream().filter(digest -> !own.contains(digest)).count();
+      return lacking == 0
+          ? Optional.empty()
+          : Optional.of(
+              "had other inputs (this lacks %,d of its %,d)".formatted(lacking, digests.size()));
+    } else if (ofRun.stream().anyMatch(note -> note.files() > names.size())) {
+      // In 0.5.0 a note had only the number of its run's files.
+      return Optional.of("had more inputs");
+    } else if (!ofRun.getFirst().command().equals(request.command())) {
+      return Optional.of("was another command");
+    }
+    return given.filter(it -> !placesRead().containsAll(it.names())).map(_ -> "had other PATHs");
   }
 
-  private Optional<Note.Work> workAmong(List<Note> ofRun, int serial) throws IOException {
-    for (Note note : ofRun) {
-      if (note.serial() == serial) {
-        return notes.workOf(note);
-      }
-    }
-    return Optional.empty();
+  private Optional<Note.Work> workAmong(List<Note> ofRun, Predicate<Note> kind) throws IOException {
+    Optional<Note> note = ofRun.stream().filter(kind).findFirst();
+    return note.isEmpty() ? Optional.empty() : notes.workOf(note.get());
   }
 
   /** The digests of this run's PATHs, and of all that they lead to. */

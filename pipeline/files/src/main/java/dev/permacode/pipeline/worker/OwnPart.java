@@ -77,6 +77,9 @@ final class OwnPart implements LoadTask.Committer {
       throws IOException, InterruptedException {
     List<Location> paths = pathsOf(request, roots);
     try (FolderOutlet outlet = beginOutput(request, paths, roots)) {
+      if (outlet != null) {
+        outlet.noteGiven(paths);
+      }
       Selection files = selectionOf(request, paths);
       Coding coding =
           new Coding(

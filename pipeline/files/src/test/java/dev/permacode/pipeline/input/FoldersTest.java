@@ -331,15 +331,16 @@ final class FoldersTest {
     assertThat(staff.and(new Audience(0644, 51))).isEqualTo(new Audience(0640, 50));
   }
 
-  private static boolean isFolderOfRecords(Path path) {
-    return Files.isDirectory(path) && path.toString().contains("_permacode");
+  private static boolean saysNothingOfTheInput(Path path) {
+    return (Files.isDirectory(path) && path.toString().contains("_permacode"))
+        || path.getParent().endsWith("_permacode/done");
   }
 
   private List<String> modesOfAnOutputOf(Path input) throws Exception {
     bitmap(input, null, null, "out");
     List<String> modes = new ArrayList<>();
     try (Stream<Path> paths = Files.walk(folder.resolve("out"))) {
-      for (Path path : paths.filter(each -> !isFolderOfRecords(each)).toList()) {
+      for (Path path : paths.filter(each -> !saysNothingOfTheInput(each)).toList()) {
         modes.add(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)));
       }
     }

@@ -11,6 +11,7 @@ import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.pipeline.support.StepListener;
@@ -320,8 +321,9 @@ final class OnePictureTest {
       Note first = out.notes().getFirst();
       bitmap(outlet, "a");
       out.write(first);
-      assertThat(read(select("bits"))).hasSize(1);
       out.write(first.at(0, 1));
+      assertThat(read(select("bits"))).hasSize(1);
+      out.write(Note.first("bitmap", new Revision("", 2), 0, "0".repeat(16), 0));
       assertThatThrownBy(() -> read(select("bits"))).hasMessageContaining("has not finished");
     }
   }

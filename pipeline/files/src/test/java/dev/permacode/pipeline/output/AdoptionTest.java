@@ -4,8 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.permacode.pipeline.manifest.Revision;
-import dev.permacode.testkit.KnownIssue;
+import dev.permacode.core.env.SystemScheduler;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -29,7 +28,7 @@ final class AdoptionTest extends OneLake {
   }
 
   private void adopt() throws IOException {
-    assertThat(Adoption.adopt(lake.at("out")).folders()).isOne();
+    assertThat(Adoption.adopt(lake.at("out"), new SystemScheduler(), false).folders()).isOne();
   }
 
   @Test
@@ -68,7 +67,7 @@ final class AdoptionTest extends OneLake {
   void aForgottenPartitionIsNotFilledAgainBeforeItsFolderIsAdopted() throws IOException {
     lake.earlierManifest("h1", FORGOTTEN);
     refuse("a --out out/eu", "permacode adopt /lake/out");
-    assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
+    assertThat(Adoption.adopt(lake.at("out"), new SystemScheduler(), false).folders()).isEqualTo(2);
     refuse("a --out out/eu", "at revision 2");
   }
 
@@ -76,12 +75,12 @@ final class AdoptionTest extends OneLake {
   void aSecondTryFinishesAPartitionBeforeItDeletesTheEarlierManifest() throws IOException {
     earlierLoad("h1", "eu/a");
     byte[] earlier = store.objects.get("/lake/out/_permacode-h1.json");
-    assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
+    assertThat(Adoption.adopt(lake.at("out"), new SystemScheduler(), false).folders()).isEqualTo(2);
     // What a kill after the partition's entry leaves, once the drafts have expired.
     delete("out/_permacode");
     delete("out/eu/_permacode-");
     store.objects.put("/lake/out/_permacode-h1.json", earlier);
-    assertThat(Adoption.adopt(lake.at("out")).folders()).isEqualTo(2);
+    assertThat(Adoption.adopt(lake.at("out"), new SystemScheduler(), false).folders()).isEqualTo(2);
     load("b --id h2 --append");
     assertHolds("b eu/a");
   }
@@ -98,10 +97,10 @@ final class AdoptionTest extends OneLake {
           List.of("a", "eu/b").forEach(this::putRow);
 
           Actors.Actor first =
-              lake.actors.start(true, () -> Adoption.adopt(lake.at("out"), lake.actors));
+              lake.actors.start(true, () -> Adoption.adopt(lake.at("out"), lake.actors, false));
           boolean lives = first.step(requests);
           first.kill();
-          var _ = Adoption.adopt(lake.at("out"));
+          var _ = Adoption.adopt(lake.at("out"), new SystemScheduler(), false);
 
           String id =
               lake.alone(LoadLine.of("eu/b=y --id fix --append"))
@@ -111,18 +110,6 @@ final class AdoptionTest extends OneLake {
           assertHolds("c eu/b=y eu/l");
           return lives;
         });
-  }
-
-  @Test
-  void forgettingAFolderCoversAnAdoptedHourThatExpiredWithItsManifest() throws Exception {
-    earlierLoad("g", "a");
-    adopt();
-    load("b --id h --append");
-    List.of("out/a.", "out/_permacode-" + new Revision("g", 1).idDigest()).forEach(this::delete);
-    var _ = forgetting.deleted(lake.at("out"));
-    String retry = lake.alone(LoadLine.of("a --id g --append"));
-    KnownIssue.expectFailure(
-        "forget-misses-an-hour-without-its-manifest", () -> assertThat(retry).isNotEmpty());
   }
 
   @Test
@@ -158,7 +145,8 @@ final class AdoptionTest extends OneLake {
         (_, text) -> new String(text, UTF_8).replace("\"parts\":1", "\"parts\":2").getBytes(UTF_8));
     lake.earlierManifest("h1", FORGOTTEN);
     assertUnreadable("out/eu", "part 1/2");
-    assertThat(Adoption.adopt(lake.at("out")).revision()).isEqualTo(2);
+    assertThat(Adoption.adopt(lake.at("out"), new SystemScheduler(), false).revision())
+        .isEqualTo(2);
     assertUnreadable("out/eu", "part 1/2");
   }
 

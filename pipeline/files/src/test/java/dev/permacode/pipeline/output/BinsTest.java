@@ -12,6 +12,22 @@ final class BinsTest extends OneLake {
   private static final String BITMAP = " --command bitmap --overwrite";
 
   @ParameterizedTest
+  @CsvSource({"a b, a", "a.roaring b.roaring, a.roaring", "a.roaring, --id none"})
+  void aRunThatStallsAtAnyStepInAnObjectStoreTakesNoNewerFile(String all, String fewer) {
+    atEveryStep(
+        requests -> {
+          load(all + BITMAP);
+          Lake.Run stalled = stallAfter(fewer + BITMAP, "create .*/log/_2");
+          boolean lives = stalled.actor.step(requests);
+          stalled.actor.pause();
+          load(all + BITMAP);
+          var _ = finish(stalled);
+          assertHolds(all);
+          return lives;
+        });
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false"})
   void aDeletionThatStallsAtAnyStepOnADiskTakesNoNewerFile(
       boolean isHelper, boolean dies, @TempDir Path folder) {

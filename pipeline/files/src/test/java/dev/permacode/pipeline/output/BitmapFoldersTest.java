@@ -115,6 +115,23 @@ final class BitmapFoldersTest {
   }
 
   @Test
+  void aVanishedGroupIsAnEmptyBitmapThatReadersPassOver() throws Exception {
+    bitmap("days", rows("old.csv", "mail,1\nWeb,2\n"));
+    for (int run = 0; run < 2; run++) {
+      bitmap("days", rows("new.csv", "mail,1\nweb,3\nweb,4\n"));
+      assertThat(folder.resolve("days/Web@1.roaring")).hasBinaryContent(new byte[Long.BYTES]);
+      assertThat(countByName(Synonyms.UNSAID)).containsExactly(1L, 2L);
+      assertThat(count("days/Web@1.roaring")).isZero();
+    }
+    Files.delete(folder.resolve("days/Web@1.roaring"));
+    assertThat(count("days")).isEqualTo(3);
+    bitmap("days", "new.csv");
+    assertThat(folder.resolve("days/Web@1.roaring")).doesNotExist();
+    bitmap("days", "old.csv");
+    assertThat(count("days/Web@1.roaring")).isOne();
+  }
+
+  @Test
   void aGlobDoesNotPassOverAFailedHour() throws Exception {
     for (int hour : List.of(1, 2, 4)) {
       bitmap("day/hour=" + hour, rows(hour + ".csv", "mail," + hour + "\n"));

@@ -68,14 +68,16 @@ final class EarlyDraftsTest {
 
   @ParameterizedTest
   @CsvSource({"2, false", "2, true", "500, false", "500, true"})
-  void allAreWrittenEvenIfARunWithFewerFilesHasDiscardedThem(int files, boolean hasRival)
+  void allAreWrittenEvenIfAnotherCommandHasDiscardedThem(int files, boolean hasRival)
       throws Exception {
     LoadLine line = lineOf(files);
     afterBeginning(
         line,
         output -> {
           if (hasRival) {
-            assertThat(lake().alone(lineOf(1))).isEmpty();
+            Location note = lake().records("open").getFirst();
+            assertThat(new Forgetting(new SystemScheduler(), false).run(note)).isTrue();
+            assertThat(lake().records("drafts")).hasSizeLessThan(files);
           }
           output.write(output.commit(() -> LoadLine.MARK), contentsOf(line));
         });

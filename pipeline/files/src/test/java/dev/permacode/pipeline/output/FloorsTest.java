@@ -153,8 +153,10 @@ final class FloorsTest extends OneLake {
     Files.createDirectory(folder.resolve("table"));
     load("a --out days/day=0/hour=23");
     Files.createDirectory(folder.resolve("days/day=1"));
-    for (String path : List.of("out/hour=[12]", "table", "days/day=1")) {
-      assertForgetsNothing(path, path);
+    assertForgetsNothing("out/hour=[12]", "pattern");
+    for (String path : List.of("table", "days/day=1")) {
+      assertThat(forgetting.deleted(lake.at(path))).isOne();
+      assertThat(lake.alone(LoadLine.of("a --out " + path + "/hour=0"))).contains("forgotten");
     }
   }
 
@@ -162,10 +164,9 @@ final class FloorsTest extends OneLake {
   void theAdviceForAnEmptiedDayLeadsToItsBeingForgotten(@TempDir Path folder) throws IOException {
     lake = new Lake(new LocalFile(folder.toRealPath()), 0);
     load("a --out out/day=2/hour=7");
-    Path day = Files.createDirectory(folder.resolve("out/day=1"));
+    Files.createDirectory(folder.resolve("out/day=1"));
     assertForgetsNothing("out/day=1/hour=7", "the folder above");
-    assertForgetsNothing("out/day=1", "remove it and forget it again");
-    Files.delete(day);
+
     assertThat(forgetting.deleted(lake.at("out/day=1"))).isOne();
     assertThat(lake.alone(LoadLine.of("a --out out/day=1/hour=8"))).contains("forgotten");
   }
@@ -186,9 +187,8 @@ final class FloorsTest extends OneLake {
     assertThat(lake.alone(LoadLine.of("a --out out/eu"))).contains("forgotten");
   }
 
-  private void assertForgetsNothing(String path, String advice) throws IOException {
-    assertThat(forgetting.deleted(lake.at(path))).isZero();
-    assertThatThrownBy(() -> Forgetting.checkRecorded(lake.at(path)))
+  private void assertForgetsNothing(String path, String advice) {
+    assertThatThrownBy(() -> forgetting.all(List.of(lake.at(path)), null))
         .hasMessageContainingAll("Nothing was forgotten", advice);
   }
 
@@ -277,16 +277,20 @@ final class FloorsTest extends OneLake {
     Map<String, byte[]> records = Map.copyOf(store.objects);
     load("b --id h --append");
     store.objects.keySet().removeAll(records.keySet());
-    assertThatThrownBy(() -> forgetting.id(lake.at("out"), "g"))
-        .hasMessageContaining("Nothing was forgotten");
+    assertThatThrownBy(() -> forgetting.all(List.of(lake.at("out")), "g"))
+        .hasMessageContainingAll("Nothing was forgotten", "start of its log");
   }
 
   @Test
-  void anHourThatKeptItsLogNeedsOnlyTheNextRevision() throws IOException {
+  void anHourThatKeptItsLogIsReopenedOnlyAboveItsRevision() throws IOException {
     load("a --out out/eu --revision 7");
     List.of("out/eu/a.", "out/eu/_permacode-").forEach(this::delete);
     assertThat(forgetting.deleted(lake.at("out/eu"))).isOne();
-    refuse("a --out out/eu --revision 7 --overwrite", "at revision 8");
+    assertThat(lake.alone(LoadLine.of("a --out out/eu --revision 7 --overwrite")))
+        .contains("--reopen 8");
+    assertThatThrownBy(() -> forgetting.reopen(lake.at("out/eu"), 7))
+        .hasMessageContaining("--reopen 8");
+    assertThat(forgetting.reopen(lake.at("out/eu"), 8)).isOne();
     load("a --out out/eu --revision 8");
   }
 
@@ -338,6 +342,7 @@ final class FloorsTest extends OneLake {
     load("b --id h --append");
     List.of("out/a.", "out/b.", "out/_permacode-").forEach(this::delete);
     assertThat(forgetting.deleted(lake.at("out"))).isOne();
+    assertThat(forgetting.reopen(lake.at("out"), 3)).isOne();
     load("c --id i --append --revision 3");
     load("d --id j --append --revision 3");
     refuse("a --id g --append --revision 2", "at revision 3", "a new --id");
@@ -393,7 +398,9 @@ final class FloorsTest extends OneLake {
     delete("out/a.txt");
     delete("out/_permacode-");
     assertThat(forgetting.deleted(lake.at("out"))).isOne();
-    refuseAndMiss("b --id h --append", "the same --id and --revision 2");
+    assertThat(lake.alone(LoadLine.of("b --id h --append"))).contains("--reopen 2");
+    assertThat(forgetting.reopen(lake.at("out"), 2)).isOne();
+    assertUnreadable("out", "failed");
     load("b --id h --append --revision 2");
     assertHolds("b");
   }

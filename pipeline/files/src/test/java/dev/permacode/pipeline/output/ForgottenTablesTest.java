@@ -122,6 +122,7 @@ final class ForgottenTablesTest extends OneLake {
     load("a --out coded");
     load(TABLE);
     deleteAndForget("coded", deleted);
+    var _ = forgetting.reopen(lake.at("coded"), 2);
     load("b --out coded --revision 2");
     load("--out coded --revision 3");
     sumUp("coded");

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,7 +51,7 @@ final class Lake {
     long committedAt;
     long leftAt = Long.MAX_VALUE;
 
-    /** Whether it has begun to delete notes, as it does once it is done or has been refused. */
+    /** Whether it has begun to end notes, as it does once it is done or has been refused. */
     boolean isLeaving;
 
     /** Null until it ends, and empty if it ends well. */
@@ -83,6 +84,9 @@ final class Lake {
   double outageRate;
   Actors.Body afterChange = () -> {};
 
+  /** The text of each note that a run has sent, so that a copy of the request can arrive late. */
+  private final Map<Run, Map<Location, byte[]>> sentNotes = new LinkedHashMap<>();
+
   private final Location root;
   private final Map<LoadLine, Set<Integer>> joined = new HashMap<>();
   private static final ThreadLocal<Run> CURRENT = new ThreadLocal<>();
@@ -93,8 +97,10 @@ final class Lake {
     actors.watcher = this::saw;
   }
 
-  private void saw(String method, Location target) {
-    if (method.equals("delete") && Note.parse(target.name()) != null && CURRENT.get() != null) {
+  private void saw(String method, Location target) throws IOException {
+    boolean deletesANote = method.equals("delete") && Note.parse(target.name()) != null;
+    boolean finishes = method.equals("create") && target.toString().contains("/_permacode/done/");
+    if ((deletesANote || finishes) && CURRENT.get() != null) {
       CURRENT.get().isLeaving = true;
       CURRENT.get().leftAt = Math.min(CURRENT.get().leftAt, actors.time);
     } else if (method.equals("create") && target.name().startsWith("_forget_")) {
@@ -108,8 +114,22 @@ final class Lake {
         && Note.parse(target.name()) != null
         && CURRENT.get() != null) {
       CURRENT.get().firstNoteAt = Math.min(CURRENT.get().firstNoteAt, actors.time);
-    } else if (method.matches("delete|publish") && target.name().endsWith(".txt")) {
+      try (InputStream in = Channels.newInputStream(target.open())) {
+        sentNotes
+            .computeIfAbsent(CURRENT.get(), _ -> new LinkedHashMap<>())
+            .put(target, in.readAllBytes());
+      }
+    } else if (method.matches("delete|publish") && isData(target.name())) {
       assertThatCode(afterChange::run).doesNotThrowAnyException();
+    }
+  }
+
+  /** Brings back some of the notes of a run that has ended. */
+  void repeatNotesOf(Run run) throws IOException {
+    for (var note : sentNotes.getOrDefault(run, Map.of()).entrySet()) {
+      if (actors.random.nextBoolean()) {
+        var _ = note.getKey().create(Audience.EVERYONE, note.getValue());
+      }
     }
   }
 
@@ -245,7 +265,7 @@ final class Lake {
     List<Written> files = new ArrayList<>();
     for (String folder : FOLDERS) {
       for (String name : root.resolve(folder).names()) {
-        if (name.endsWith(".txt")) {
+        if (isData(name) && !isEmptyBitmap(root.resolve(folder).resolve(name))) {
           String[] text = textOf(root.resolve(folder).resolve(name).open());
           files.add(
               new Written(rowOf(folder + "/" + name, text), begun.get(Integer.parseInt(text[1]))));
@@ -253,6 +273,14 @@ final class Lake {
       }
     }
     return files;
+  }
+
+  private static boolean isData(String name) {
+    return name.endsWith(".txt") || name.endsWith(".roaring");
+  }
+
+  private static boolean isEmptyBitmap(Location file) throws IOException {
+    return textOf(file.open())[0].equals("\0".repeat(Long.BYTES));
   }
 
   /** What {@code bitmap} would read. It fails if that would be refused. */
@@ -269,7 +297,9 @@ final class Lake {
 
   private static Row rowOf(String path, String[] text) {
     int slash = path.lastIndexOf('/');
-    return new Row(path.substring(0, slash), path.substring(slash + 1, slash + 2), text[0]);
+    String name =
+        path.substring(slash + 1, slash + 2) + (path.endsWith(".roaring") ? ".roaring" : "");
+    return new Row(path.substring(0, slash), name, text[0]);
   }
 
   private static String[] textOf(SeekableByteChannel file) throws IOException {

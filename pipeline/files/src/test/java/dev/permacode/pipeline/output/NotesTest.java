@@ -4,18 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
-import dev.permacode.formats.SpareCores;
-import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.Inputs;
-import dev.permacode.pipeline.input.Selection;
+import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
-import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,27 +44,41 @@ final class NotesTest extends OneLake {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a b c", "y z", "a b --from mended", "a b --command encode"})
-  void beforeThatARerunNeedsItsNamesOrAsManyNewOnesInTheSamePaths(String rerun) throws IOException {
+  @ValueSource(strings = {"a b c", "a b --from mended", "a b --command encode", "y --revision 2"})
+  void aRerunNeedsAllThatWasListedOrTheNextRevision(String rerun) throws IOException {
     stallAfter("a b", "names .*/log").actor.kill();
-    for (String fewer : List.of("a", "z", "a z", "y z --from late", "y z --command encode")) {
-      assertThat(lake.alone(LoadLine.of(fewer))).contains("other inputs", "permacode forget");
+    for (String fewer :
+        List.of("a", "z", "a z", "y z", "y z --from late", "y z --command encode")) {
+      assertThat(lake.alone(LoadLine.of(fewer)))
+          .contains("other inputs", "--revision 2", "permacode forget");
     }
     load(rerun);
     assertHolds(rerun);
   }
 
   @Test
-  void itMayLeaveOutOnlyTheInputThatARunFailedOn() throws IOException {
-    stallAfter("a b c", "names .*/log").actor.kill();
+  void leavingOutTheInputThatARunFailedOnTakesTheNextRevision() throws IOException {
     try (FolderOutlet outlet = begin("a b c")) {
       Inputs inputs = LoadLine.of("a b c").inputs(0);
       outlet.checkApart(inputs);
       outlet.failedWith(inputs.files().getLast().source().invalid("it is damaged."));
     }
-    assertThat(lake.alone(LoadLine.of("a"))).contains("lacks 1 of its 3");
-    load("a b");
+    assertThat(lake.alone(LoadLine.of("a b"))).contains("lacks 1 of its 3", "--revision 2");
+    assertUnreadable("out", "failed");
+    load("a b --revision 2");
     assertHolds("a b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"there", "there absent", "absent gone"})
+  void aRunThatFailsWhileItListsIsHeldToItsPaths(String paths) throws IOException {
+    assertThat(lake.at("there/_temporary/a.txt").create(Audience.EVERYONE, new byte[1])).isTrue();
+    try (FolderOutlet outlet = begin("a")) {
+      outlet.noteGiven(Stream.of(paths.split(" ")).map(lake::at).toList());
+      outlet.failedWith(PermacodeException.invalid("It can't be listed."));
+    }
+    assertThat(lake.alone(LoadLine.of("a"))).contains("other PATHs", "--revision 2");
+    assertUnreadable("out", "failed");
   }
 
   @Test
@@ -105,30 +117,6 @@ final class NotesTest extends OneLake {
   }
 
   @Test
-  void aPatternIsTheSamePathWhateverItMatches() throws Exception {
-    Scheduler scheduler = new SystemScheduler();
-    beginWithPatternMatching("a", scheduler).close();
-    assertUnreadable("out", "failed");
-    try (FolderOutlet retry = beginWithPatternMatching("b", scheduler);
-        Output output = retry.open(LoadLine.of("b").plan(0), new SpareCores(scheduler, 0))) {
-      output.write(null, (_, _) -> 0);
-    }
-    assertThat(lake.records("open")).isEmpty();
-  }
-
-  private FolderOutlet beginWithPatternMatching(String file, Scheduler scheduler)
-      throws IOException {
-    LoadLine line = LoadLine.of(file);
-    List<Location> pattern = List.of(lake.at("in/*.txt"));
-    List<Location> matches = List.of(lake.at("in/" + file + ".txt"));
-    Selection selection =
-        new Selection(pattern, matches, List.of(), null, null, Hidden.REFUSE, false, "");
-    FolderOutlet outlet = FolderOutlet.begin(lake.at("out"), line.request(0), pattern, scheduler);
-    outlet.checkApart(new Inputs(selection, line.inputs(0).files(), Set.of()));
-    return outlet;
-  }
-
-  @Test
   void aPartsRetryEndsItsNotesInAnotherPartsPartition() {
     LoadLine line = LoadLine.of("eu/a us/b --id h --parts 2");
     atEveryStep(
@@ -157,12 +145,52 @@ final class NotesTest extends OneLake {
 
   @ParameterizedTest
   @CsvSource({"4, 1", "4, 2", "4, 3", "2, 3", "1, 2"})
-  void aRetryWithAnotherNumberOfPartsNeedsAllTheirFiles(int before, int now) throws IOException {
+  void anotherNumberOfPartsTakesTheNextRevision(int before, int now) throws IOException {
     killOnceListed("a b c d --id h --parts " + before);
-    assertThat(lake.alone(LoadLine.of("a b c --id h --parts " + now))).contains("other inputs");
+    assertThat(lake.alone(LoadLine.of("a b c d --id h --parts " + now)))
+        .contains("had " + before + " part", "--revision 2");
+    assertThat(lake.runs).noneMatch(run -> run.hasCommitted);
     assertUnreadable("out", "load h");
-    load("a b c d --id h --parts " + now);
+    load("a b c d --id h --revision 2 --parts " + now);
     assertHolds("a b c d");
+  }
+
+  @Test
+  void soItDoesForPartsThatFailedAtTheirCommit() throws IOException {
+    failAtCommit("a b c d --id h --parts 4");
+    assertThat(lake.alone(LoadLine.of("a b c d --id h --parts 2")))
+        .contains("had 4 parts", "--revision 2");
+    load("a b c d --id h --parts 2 --revision 2");
+    assertHolds("a b c d");
+  }
+
+  @Test
+  void aRunThatHadNamedItsFilesIsMadeGoodWithoutARestatedPartition() throws IOException {
+    stallAfter("eu/a us/b --command encode", "create .*/out/_permacode/open/.*_2_$").actor.kill();
+    load("c --revision 2 --out out/eu --command encode");
+    load("us/b --command encode");
+    assertHolds("eu/c us/b");
+  }
+
+  @Test
+  void oneThatHadOnlyListedThemThenTakesTheNextRevision() throws IOException {
+    stallAfter("eu/a us/b", "create .*/us/_permacode/open/.*").actor.kill();
+    load("c --revision 2 --out out/eu");
+    assertThat(lake.alone(LoadLine.of("us/b"))).contains("other inputs", "--revision 2");
+    load("eu/c us/b --revision 2");
+    assertHolds("eu/c us/b");
+  }
+
+  @Test
+  void theNotesOfAFinishedRunNeverCount() throws IOException {
+    Lake.Run first = stallAfter("a eu/b", "draft .*");
+    Map<String, byte[]> notes = new HashMap<>(store.objects);
+    notes.keySet().removeIf(key -> !key.contains("/open/"));
+    assertThat(finish(first)).isEmpty();
+    load("a eu/b eu/c");
+    store.objects.putAll(notes);
+    assertHolds("a eu/b eu/c");
+    assertThat(lake.read("out/eu")).hasSize(2);
   }
 
   private void killOnceListed(String line) {
@@ -173,13 +201,10 @@ final class NotesTest extends OneLake {
   }
 
   @Test
-  void thePartsOfSuchARetryMayHavePathsOfTheirOwn() throws IOException {
-    killOnceListed("a b c d --id h --parts 4");
+  void aPartThatHadListedItsInputsMayFindThemElsewhere() throws IOException {
+    killOnceListed("a b c d --id h --parts 2");
     load("a b c d --id h --parts 2 --from elsewhere");
     assertHolds("a b c d");
-    killOnceListed("e --id i --append");
-    load("e f --id i --append --parts 2 --from late");
-    assertHolds("a b c d e f");
   }
 
   @Test
@@ -213,9 +238,11 @@ final class NotesTest extends OneLake {
       run.actor.kill();
     }
     store.objects.keySet().removeIf(key -> key.contains("_-2_"));
-    assertThat(lake.alone(LoadLine.of("a --id h --from p0"))).contains("other PATHs");
+    assertThat(lake.alone(LoadLine.of("a --id h --from p0"))).contains("had 2 parts");
+    assertThat(lake.alone(LoadLine.of("a b --id h --parts 2 --from moved")))
+        .contains("other PATHs", "--revision 2");
     assertUnreadable("out", "load h");
-    load("a b --id h --parts 2 --from moved");
+    load("a b --id h --parts 2 --from moved --revision 2");
     assertHolds("a b");
   }
 
@@ -223,21 +250,6 @@ final class NotesTest extends OneLake {
   void aRefusedEncodeIsToldTheVersionThatItsFilesHave() throws IOException {
     load("a --command encode");
     refuse("a=y --command encode", "--missing null", "--version 1");
-  }
-
-  @Test
-  void inOneFolderThePartsLearnThatBeforeTheyCommit() {
-    killOnceListed("a b c --id h --parts 3");
-    assertThat(lake.alone(LoadLine.of("a b --id h --parts 2"))).contains("other inputs");
-    assertThat(lake.runs).noneMatch(run -> run.hasCommitted);
-  }
-
-  @Test
-  void anHourThatIsExportedAgainMayHaveAnotherNumberOfParts() throws IOException {
-    killOnceListed("a b c --id h --parts 2");
-    assertThat(lake.alone(LoadLine.of("x y --id h"))).contains("other inputs");
-    load("x y z --id h --parts 3");
-    assertHolds("x y z");
   }
 
   @Test
@@ -311,7 +323,8 @@ final class NotesTest extends OneLake {
   void aPartitionMissesAPartWhoseNoteThereWasForgotten() throws IOException {
     List<Lake.Run> parts = lake.start(LoadLine.of("eu/a eu/b --id h --parts 2"));
     stallAfter(parts.getFirst().actor, "create .*/open/.*_1_h");
-    assertThat(parts.getFirst().actor.step(1)).isTrue();
+    // It goes on until it waits for the other part.
+    assertThat(parts.getFirst().actor.step(100)).isTrue();
     assertThat(finish(parts.getLast())).isEmpty();
     stallAfter(parts.getFirst().actor, "publish /lake/out/_permacode-.*");
     parts.getFirst().actor.kill();

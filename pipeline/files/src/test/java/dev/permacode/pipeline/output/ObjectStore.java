@@ -33,6 +33,9 @@ final class ObjectStore {
   /** What an object's text becomes, given its key, once it has been read back. */
   BinaryOperator<String> garbling;
 
+  /** False for a mount, which can't tell whether another machine has taken a name. */
+  boolean isSafeToShare = true;
+
   private final Map<String, Thread> unread = new ConcurrentHashMap<>();
 
   /** Tells apart two writes of the same bytes, as a time of change does. */
@@ -128,6 +131,11 @@ final class ObjectStore {
 
     @Override
     public void checkWritable() {}
+
+    @Override
+    public boolean isSafeToShare() {
+      return store.isSafeToShare;
+    }
 
     @Override
     public boolean create(Audience audience, byte[] bytes) throws IOException {

@@ -12,7 +12,7 @@ import java.util.List;
 abstract class OneLake {
   ObjectStore store = new ObjectStore();
   Lake lake = new Lake(store.at("/lake"), 0);
-  final Forgetting forgetting = new Forgetting(new SystemScheduler());
+  final Forgetting forgetting = new Forgetting(new SystemScheduler(), false);
 
   void load(String line) {
     assertThat(lake.alone(LoadLine.of(line))).isEmpty();

@@ -266,6 +266,7 @@ final class OverlappingRunsTest {
     Random random = actors.random;
     Promises promises = new Promises(lake);
     boolean bitmaps = random.nextInt(10) == 0 && !adopts;
+    String ending = bitmaps ? any(random, "", ".roaring") : "";
     boolean isLone = random.nextInt(10) == 0 && !adopts;
     boolean forgets = random.nextInt(6) == 0;
     double appending = any(random, 0.0, 0.1, 0.4, 0.9);
@@ -284,7 +285,7 @@ final class OverlappingRunsTest {
         actors.advance(any(random, 10, 100, 600));
       }
       if (lines.isEmpty() || (!isLone && lines.size() < 5 && random.nextDouble() < 0.55)) {
-        lines.add(bitmaps ? bitmap(random) : next(random, lines, folders, appending));
+        lines.add(bitmaps ? bitmap(random, ending) : next(random, lines, folders, appending));
         var _ = lake.start(lines.getLast());
       } else if (random.nextBoolean()) {
         var _ = lake.start(any(random, lines));
@@ -303,7 +304,7 @@ final class OverlappingRunsTest {
       if (forgets && !lake.records("open").isEmpty()) {
         promises.hasForgotten = true;
         Location note = any(random, lake.records("open"));
-        var _ = actors.start(true, () -> forget(() -> new Forgetting(actors).run(note)));
+        var _ = actors.start(true, () -> forget(() -> new Forgetting(actors, false).run(note)));
       }
     }
     actors.finish();
@@ -318,13 +319,15 @@ final class OverlappingRunsTest {
     if (!new OutputFolder(lake.at("out")).earlierManifests().isEmpty()) {
       // As the retry does that adopt asks for, where a killed run has begun to delete data.
       for (String partition : List.of("out/eu", "out/us")) {
-        var _ = new LogWriter(actors, false, "load").settle(new OutputFolder(lake.at(partition)));
+        var _ =
+            new LogWriter(actors, false, "load", false)
+                .settle(new OutputFolder(lake.at(partition)));
       }
-      var _ = Adoption.adopt(lake.at("out"), actors);
+      var _ = Adoption.adopt(lake.at("out"), actors, false);
     }
     if (!promises.deleted.isEmpty()) {
       promises.reopenedAt = Math.min(promises.reopenedAt, last.revision() - 1);
-      var _ = new Forgetting(actors).reopen(lake.at("out/eu"), last.revision() - 1);
+      var _ = new Forgetting(actors, false).reopen(lake.at("out/eu"), last.revision() - 1);
     }
     String mends = "MENDS: a lone retry succeeds, and a higher revision mends any folder";
     assertThat(lake.alone(last)).as(mends).isEmpty();
@@ -333,6 +336,16 @@ final class OverlappingRunsTest {
         .isEqualTo(List.copyOf(last.rows()));
     assertThat(lake.records("open")).as(mends).isEmpty();
     assertThat(lake.records("drafts")).as(mends).isEmpty();
+    for (Lake.Run run : lake.runs) {
+      if (run.succeeded()
+          && (run.line.revision() == last.revision() || bitmaps)
+          && promises.deleted.isEmpty()) {
+        lake.repeatNotesOf(run);
+      }
+    }
+    assertThat(promises.read("out"))
+        .as("MENDS: the late notes of finished runs stop no reader: %s", promises.lastRefusal)
+        .isNotNull();
     reads += promises.reads;
     refusals += promises.refusals;
   }
@@ -345,7 +358,9 @@ final class OverlappingRunsTest {
     } else if (choice == 3 && mayForget) {
       String id = any(actors.random, "h1", "h2");
       promises.hasForgotten = true;
-      var _ = actors.start(true, () -> forget(() -> new Forgetting(actors).id(lake.at("out"), id)));
+      var _ =
+          actors.start(
+              true, () -> forget(() -> new Forgetting(actors, false).id(lake.at("out"), id)));
     } else if (choice == 4
         && mayForget
         && lake.at("out/_permacode").isFolder()
@@ -353,11 +368,11 @@ final class OverlappingRunsTest {
       promises.hasForgotten = true;
       promises.deleted.add("out/eu");
       promises.begunBeforeDeletion.addAll(lake.begun);
-      assertThat(new Forgetting(actors).deleted(lake.at("out/eu"))).as("FORGOTTEN").isOne();
+      assertThat(new Forgetting(actors, false).deleted(lake.at("out/eu"))).as("FORGOTTEN").isOne();
       promises.reopenedAt = Long.MAX_VALUE;
     } else if (choice > 9 && !promises.deleted.isEmpty() && promises.reopenedAt == Long.MAX_VALUE) {
       promises.reopenedAt = 2 + lake.begun.stream().mapToLong(LoadLine::revision).max().orElse(1);
-      assertThat(new Forgetting(actors).reopen(lake.at("out/eu"), promises.reopenedAt))
+      assertThat(new Forgetting(actors, false).reopen(lake.at("out/eu"), promises.reopenedAt))
           .as("FORGOTTEN")
           .isOne();
     }
@@ -365,7 +380,7 @@ final class OverlappingRunsTest {
 
   private static void adopt(Lake lake) {
     try {
-      var _ = Adoption.adopt(lake.at("out"), lake.actors);
+      var _ = Adoption.adopt(lake.at("out"), lake.actors, false);
     } catch (PermacodeException | IOException refused) {
       assertThat(refused)
           .hasMessageFindingMatch("is busy|Run this again|has begun to|^/lake/out/.*json$");
@@ -385,9 +400,13 @@ final class OverlappingRunsTest {
     }
   }
 
-  private static LoadLine bitmap(Random random) {
-    return new LoadLine(
-        "out", "", 0, false, true, "bitmap", "in", 1, export(random, List.of("out"), "out"));
+  /** Its files are those of a table, or with a bitmap's ending, one for each group. */
+  private static LoadLine bitmap(Random random, String ending) {
+    SortedSet<Row> rows = new TreeSet<>();
+    for (Row row : export(random, List.of("out"), "out")) {
+      rows.add(new Row(row.folder(), row.name() + ending, row.bytes()));
+    }
+    return new LoadLine("out", "", 0, false, true, "bitmap", "in", 1, rows);
   }
 
   /** A new export, a late file, another hour or a restatement. Revisions are often misused. */

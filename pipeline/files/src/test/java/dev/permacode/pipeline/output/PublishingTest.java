@@ -96,7 +96,8 @@ final class PublishingTest extends OneLake {
                   true,
                   () -> {
                     var _ =
-                        catchThrowable(() -> new Forgetting(lake.actors).id(lake.at("out"), "h"));
+                        catchThrowable(
+                            () -> new Forgetting(lake.actors, false).id(lake.at("out"), "h"));
                   });
           boolean lives = forget.step(requests);
           forget.pause();

@@ -41,7 +41,7 @@ final class RevisionsTest extends OneLake {
         Output output = outlet.open(whole.plan(0), new SpareCores(lake.actors, 0))) {
       var _ = output.commit(() -> 1);
     }
-    assertThat(lake.alone(LoadLine.of("a --id h7"))).contains("had 3 files", "--revision 2");
+    assertThat(lake.alone(LoadLine.of("a --id h7"))).contains("lacks b.txt, c.txt", "--revision 2");
     assertUnreadable("out", "load h7 failed");
     load("a b c --id h7");
     assertHolds("a b c");

@@ -18,11 +18,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -37,6 +39,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.utils.FunctionalUtils;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -50,6 +53,7 @@ final class Bucket {
   private static final int PRECONDITION_FAILED = 412;
   private static final int NO_SUCH_RANGE = 416;
   private static final int PROBES = 3;
+  private static final int RACERS = 4;
   private static final int MOST_BYTES_READ_BEFORE_REFUSAL = 64 << 10;
 
   /** Some bytes of an object, with what the whole of it is. */
@@ -58,6 +62,7 @@ final class Bucket {
   final String name;
   private final Requests requests;
   private volatile boolean honoursIfNoneMatch;
+  private volatile boolean hasDecidedARace;
 
   /** A directory bucket takes no other prefix, and lists in no order. */
   private volatile boolean listsOnlyFolders;
@@ -105,11 +110,14 @@ final class Bucket {
       var found = requests.send(urlOf(key), s3 -> s3.headObject(it -> it.bucket(name).key(key)));
       return file(found.contentLength(), found.eTag(), found.lastModified());
     } catch (IOException e) {
-      if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() != NOT_FOUND) {
+      if (!(e.getCause() instanceof S3Exception refusal)
+          || (refusal.statusCode() != NOT_FOUND && refusal.statusCode() != BAD_REQUEST)) {
         throw e;
+      } else if (refusal.statusCode() == NOT_FOUND && refusal.requestId() != null) {
+        return null;
       }
-      // This answer has no body. Unless its id shows that it is the store's, a GET must say.
-      Slice first = refusal.requestId() == null ? getFirst(key, 1) : null;
+      // This answer has no body, so only a GET tells what is wrong, or whether the store sent it.
+      Slice first = getFirst(key, 1);
       return first == null ? null : first.object;
     }
   }
@@ -164,10 +172,17 @@ final class Bucket {
     ListObjectsV2Response page;
     do {
       page = requests.send(urlOf(prefix), s3 -> s3.listObjectsV2(request.build()));
-      page.contents()
-          .forEach(
-              it ->
-                  entries.add(Map.entry(it.key(), file(it.size(), it.eTag(), it.lastModified()))));
+      for (S3Object object : page.contents()) {
+        if (object.size() == null || object.eTag() == null) {
+          throw new FileSystemException(
+              urlOf(object.key()),
+              null,
+              "this store lists it with no ETag or size, so a change to it could go unnoticed."
+                  + " Upgrade the store, or copy the files elsewhere");
+        }
+        entries.add(
+            Map.entry(object.key(), file(object.size(), object.eTag(), object.lastModified())));
+      }
       page.commonPrefixes().forEach(it -> entries.add(Map.entry(it.prefix(), FOLDER)));
       request.continuationToken(page.nextContinuationToken());
     } while (page.isTruncated() && entries.size() < enough);
@@ -207,13 +222,37 @@ final class Bucket {
             .range("bytes=" + start + "-" + (start + length - 1))
             .ifMatch(etag)
             .build();
-    return send(
-        key,
-        e ->
-            isAbsent(e)
-                || e.statusCode() == PRECONDITION_FAILED
-                || (etag != null && e.statusCode() == NO_SUCH_RANGE),
-        s3 -> s3.getObject(request, (answer, body) -> receive(answer, body, start, length, room)));
+    Optional<Slice> slice =
+        send(
+            key,
+            e ->
+                isAbsent(e)
+                    || e.statusCode() == PRECONDITION_FAILED
+                    || (etag != null && e.statusCode() == NO_SUCH_RANGE),
+            s3 ->
+                s3.getObject(
+                    request,
+                    (answer, body) ->
+                        isUnpacked(answer)
+                            ? Optional.empty()
+                            : Optional.of(receive(answer, body, start, length, room))));
+    if (slice == null) {
+      return null;
+    }
+    return slice.orElseThrow(
+        () ->
+            new FileSystemException(
+                urlOf(key),
+                null,
+                "the store unpacks it on the way, as Google Cloud Storage does if an object has"
+                    + " Content-Encoding: gzip. Remove that from the object's metadata"));
+  }
+
+  /**
+   * A weak ETag says that the bytes are not the stored ones. No range of those can be asked for.
+   */
+  private static boolean isUnpacked(GetObjectResponse answer) {
+    return answer.contentRange() == null && answer.eTag() != null && answer.eTag().startsWith("W/");
   }
 
   /** A connection that closes early looks like an end, so the bytes are counted. */
@@ -298,6 +337,32 @@ final class Bucket {
         null,
         "this store ignores If-None-Match, so two writers could undo each other's work. Upgrade it,"
             + " or write elsewhere");
+  }
+
+  /**
+   * Whether at most one of several simultaneous writes of this unused key succeeds. A gateway that
+   * looks for the key and then writes it passes a test whose writes come in turn. A process stops
+   * testing a bucket once that has passed.
+   */
+  boolean decidesRaces(String unusedKey) throws IOException {
+    if (!hasDecidedARace) {
+      List<Transfer<Boolean>> racers =
+          IntStream.range(0, RACERS)
+              .mapToObj(i -> Transfer.start(() -> putIfNoneMatch(unusedKey, new byte[] {(byte) i})))
+              .toList();
+      int winners = 0;
+      try {
+        for (Transfer<Boolean> racer : racers) {
+          winners += racer.await() ? 1 : 0;
+        }
+      } finally {
+        racers.forEach(Transfer::close);
+      }
+      delete(unusedKey);
+      // There is no winner if its answer was lost, and its request was sent again.
+      hasDecidedARace = winners <= 1;
+    }
+    return hasDecidedARace;
   }
 
   private boolean putIfNoneMatch(String key, byte[] bytes) throws IOException {

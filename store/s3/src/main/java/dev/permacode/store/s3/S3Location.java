@@ -2,6 +2,7 @@ package dev.permacode.store.s3;
 
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.store.Audience;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.Location.Status;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -265,6 +267,11 @@ final class S3Location implements Location {
   /** Only a write can tell. */
   @Override
   public void checkWritable() {}
+
+  @Override
+  public boolean isSafeToShare() throws IOException {
+    return bucket.decidesRaces(resolve(LocalFile.TEMPORARY + UUID.randomUUID()).key);
+  }
 
   @Override
   public boolean create(Audience audience, byte[] bytes) throws IOException {

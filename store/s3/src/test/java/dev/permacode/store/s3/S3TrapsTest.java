@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,6 +186,53 @@ final class S3TrapsTest {
     assertThatThrownBy(() -> top.resolve("log/3").create(EVERYONE, new byte[1 << 20]))
         .hasMessageContaining("ignores If-None-Match");
     assertThat(top.resolve("log").names()).containsExactly("1");
+  }
+
+  @Test
+  void aGatewayThatLooksAndThenWritesIsNotSafeToShare() throws Exception {
+    CountDownLatch haveLooked = new CountDownLatch(2);
+    proxy.follow(
+        request -> {
+          if (!request.line().startsWith("PUT")) {
+            return request.forward();
+          }
+          haveLooked.countDown();
+          haveLooked.await();
+          var _ = request.forward();
+          return HttpProxy.answer(200, "");
+        });
+    assertThat(top.resolve("log").isSafeToShare()).isFalse();
+    proxy.follow(Request::forward);
+    assertThat(top.resolve("log").isSafeToShare()).isTrue();
+    assertThat(top.resolve("log").names()).isEmpty();
+  }
+
+  @Test
+  void aListingWithNoEtagIsRefusedForThat() throws Exception {
+    put("in/a.csv");
+    proxy.follow(request -> edited(request, "ETag>", "Etch>"));
+    assertThatThrownBy(() -> top.resolve("in").list(""))
+        .hasMessageContainingAll("in/a.csv", "no ETag");
+  }
+
+  @Test
+  void keysThatHaveExpiredAreNamedThoughAHeadHasNoBody() {
+    proxy.follow(
+        request ->
+            request.line().startsWith("HEAD")
+                ? HttpProxy.answer(400, "")
+                : HttpProxy.error(400, "ExpiredToken"));
+    assertThatThrownBy(file::status).hasMessageContaining("refuses these keys (ExpiredToken)");
+  }
+
+  @Test
+  void anObjectThatTheStoreUnpacksIsRefusedAtOnceForThat() {
+    proxy.follow(
+        _ ->
+            "HTTP/1.1 200 OK\r\nETag: W/\"1\"\r\nConnection: close\r\n\r\nuser\n"
+                .getBytes(ISO_8859_1));
+    assertThatThrownBy(file::open).hasMessageContaining("Content-Encoding");
+    assertThat(proxy.requests()).hasSize(1);
   }
 
   /** With no proxy, which would read all of it where the store hangs up. */

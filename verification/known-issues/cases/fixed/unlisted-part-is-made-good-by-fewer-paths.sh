@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Four parts with a PATH each fail before they have listed it, as S3 is away. Two parts with all four PATHs are both refused, and readers wait. Needs MINIO.
-# Cause: 8e494906 has parts note their PATHs, but StandIn.undoneOf holds each new part alone to those of the old parts that it ends. Only listings are pooled.
-# Right: a retry of a run that never came to commit "may have another number of parts", and "needs its PATHs" (command-line.md). CONTROL=1 retries in one part.
+# Part 0/2 has the PATHs a and b, and fails before it has listed them, as S3 is away. It is run again with a alone, which must be refused. Needs MINIO.
+# CONTROL=1: the failed run had listed them.
 # Run from the root of a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is gone; 2: the steps could not be taken.
 set -u
 P=${PORT:?}
@@ -35,19 +34,18 @@ must test -x "${MINIO:-}"
 MINIO_BROWSER=off MINIO_UPDATE=off MINIO_ROOT_USER=tester MINIO_ROOT_PASSWORD=tester-secret \
   "$MINIO" server minio --address 127.0.0.1:$((P + 10)) --console-address 127.0.0.1:$((P + 11)) --certs-dir certs >minio.log 2>&1 &
 must await s3 PUT lake
-f=(a b c d)
-for x in "${f[@]}"; do put h/$x/$x.csv u$x; done
-load() { pc load d "$@" --column user --id hour --out coded --timeout 15; }
-for i in 0 1 2 3; do AWS_MAX_ATTEMPTS=1 AWS_ENDPOINT_URL=http://127.0.0.1:$((P + 39)) load s3://lake/h/${f[$i]} --part $i/4 && exit 2; done
+for x in a b c; do put h/$x/$x.csv u$x; done
+load() { pc load d "$@" --column user --id hour --out coded; }
 if [[ -z $CONTROL ]]; then
-  load s3://lake/h/{a,b} --part 0/2 &
-  other=$!
-  load s3://lake/h/{c,d} --part 1/2
-  wait $other
-else load s3://lake/h/{a,b,c,d}; fi
-pc bitmap coded --column user_code --out users && [[ $(pc count users) == 4 ]] && {
-  echo OK
+  AWS_MAX_ATTEMPTS=1 AWS_ENDPOINT_URL=http://127.0.0.1:$((P + 39)) load s3://lake/h/{a,b} --part 0/2
+else load s3://lake/h/{a,b} --part 0/2 --timeout 2 --cluster 127.0.0.1:$((P + 39)); fi
+load s3://lake/h/a --part 0/2 --timeout 15 &
+other=$!
+load s3://lake/h/c --part 1/2 --timeout 15
+wait $other
+pc bitmap coded --column user_code --out users || {
+  echo "OK: refused"
   exit 0
 }
-echo "FAULT: a retry with all of the PATHs is refused"
+echo "FAULT: the hour passes for whole with $(pc count users) of 3 users"
 exit 1

@@ -61,7 +61,8 @@ final class WorkCount {
 
   synchronized Work read() {
     long since = sinceChange();
-    return new Work(
-        waiting, running, done, busyNanos + since, Math.max(since, steps.oldestNanos()));
+    // A step that still reads is moving, however long ago it began.
+    long stillNanos = running > 0 ? steps.oldestNanos() : since;
+    return new Work(waiting, running, done, busyNanos + since, stillNanos);
   }
 }

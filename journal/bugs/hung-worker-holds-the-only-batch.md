@@ -7,6 +7,7 @@
   latter, so no phase is left out. Another worker redoes a batch whose count stands still, and the job fails once all have stood for `--timeout`.
   With `--own-files` one such worker ends it. A reading part's heartbeats count only if they report more rows: a tester (a model) showed that a tightly packed file moves too few bytes.
 - **Test:** `DispatchTest.soDoesOneThatHoldsTheOnlyBatch` and `aJobEndsIfNothingMovesOnAnyWorker`; `OwnFilesTest.aPartWhoseDiskHangsEndsTheLoad`.
-  `ActivityTest` has the heartbeats, and the open case.
-- **Open:** Another job on that worker hides the stall while it runs, as the kernel counts for the whole process. Two fixes were weighed, and neither was built. Counting each job's own bytes misses its spools,
+  `ActivityTest` has the heartbeats, and `HungDiskTest` the probe.
+- **Later:** Another job on that worker hid the stall while it ran, as the kernel counts for the whole process. So a worker now [probes its disks](../stalls.md#a-worker-whose-disk-hangs-leaves), and leaves while one hangs.
+  Two other fixes were weighed, and neither was built. Counting each job's own bytes misses its spools,
   and a task's progress misses its writing, so either could fail a sound job that today only waits.

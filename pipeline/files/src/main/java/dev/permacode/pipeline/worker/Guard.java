@@ -36,6 +36,9 @@ final class Guard {
   /** The real folders that the job's paths pass through, on their way to a link to a root. */
   private final Set<Location> passed = ConcurrentHashMap.newKeySet();
 
+  /** The names of the roots in which the job has looked. */
+  final Set<String> usedRoots = ConcurrentHashMap.newKeySet();
+
   Guard(Roots roots, Limits caller, int callersUmask) {
     this.roots = roots;
     this.caller = caller;
@@ -146,9 +149,18 @@ final class Guard {
   }
 
   private Location judged(Location location, boolean toWrite) throws IOException {
+    // Before links are followed too, since that may be the call that hangs.
+    noteRootOf(location);
     Location real = location.real();
+    noteRootOf(real);
     check(location, real, toWrite);
     return real;
+  }
+
+  private void noteRootOf(Location location) {
+    roots.names().stream()
+        .filter(root -> Roots.contain(List.of(root), location.toString()))
+        .forEach(usedRoots::add);
   }
 
   private void check(Location given, Location real, boolean toWrite) throws IOException {

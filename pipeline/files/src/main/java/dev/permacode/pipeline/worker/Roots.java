@@ -124,6 +124,10 @@ public final class Roots {
     return roots.stream().map(Location::toString).toList();
   }
 
+  List<String> localNames() {
+    return roots.stream().filter(LocalFile.class::isInstance).map(Location::toString).toList();
+  }
+
   List<String> namesForBackups() {
     return List.copyOf(backupRoots);
   }

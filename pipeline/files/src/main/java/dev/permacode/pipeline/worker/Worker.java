@@ -22,6 +22,7 @@ import dev.permacode.pipeline.worker.Messages.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,7 +37,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A process that takes the cluster's work. It listens for jobs, and keeps itself on the leader's
- * list.
+ * list. While its spill folder hangs it leaves both, and while a root does, the jobs that use that.
  */
 public final class Worker implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Worker.class.getName());
@@ -65,6 +66,8 @@ public final class Worker implements AutoCloseable {
 
   private final Settings settings;
   private final Scheduler scheduler = new SystemScheduler();
+  private final DiskProbe spillProbe;
+  private final Map<String, DiskProbe> rootProbes = new HashMap<>();
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("worker-timer").factory());
@@ -82,6 +85,15 @@ public final class Worker implements AutoCloseable {
   private String standing = "";
 
   public Worker(Settings settings, IdleHeap heap) {
+    this(settings, heap, DiskProbe.ofSpillFolder(settings.client.spillFolder()));
+  }
+
+  Worker(Settings settings, IdleHeap heap, DiskProbe spillProbe) {
+    this.spillProbe = spillProbe;
+    settings
+        .roots
+        .localNames()
+        .forEach(root -> rootProbes.put(root, DiskProbe.ofRoot(Path.of(root))));
     this.heap = heap;
     this.settings = settings;
     pipeline =
@@ -103,12 +115,17 @@ public final class Worker implements AutoCloseable {
     var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 5, 5, TimeUnit.SECONDS);
   }
 
+  Address address() {
+    return server.address();
+  }
+
   private void announce() {
     String now =
         "Taking the cluster's work at %s, under %s."
             .formatted(server.address(), settings.roots.names());
     long nextMillis = ANNOUNCE_AGAIN_MILLIS;
     try {
+      spillProbe.refuseIfHung();
       nextMillis =
           catalog
               .call(
@@ -200,6 +217,7 @@ public final class Worker implements AutoCloseable {
     if (finishedJobs.contains(id)) {
       return new WorkerReply.Joined(true, 0);
     }
+    spillProbe.check();
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       Guard guard = guardFor(call, caller);
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
@@ -211,6 +229,10 @@ public final class Worker implements AutoCloseable {
     if (job == null) {
       return new WorkerReply.Joined(false, 0);
     }
+    job.roots.usedRoots.stream()
+        .map(rootProbes::get)
+        .filter(Objects::nonNull)
+        .forEach(DiskProbe::check);
     job.heardNanos = scheduler.nanoTime();
     return new WorkerReply.Joined(true, job.activity.count());
   }

@@ -49,12 +49,12 @@ final class WorkerJob implements AutoCloseable {
 
   volatile long heardNanos;
   final WatchedTransport activity;
+  final Guard roots;
 
   private final Permacode client;
   private final KnownDictionaries known;
   private final Pipeline pipeline;
   private final Task.Means means;
-  private final Guard roots;
   private final Caller caller;
   private final KeptBlocks blocks;
   private final Map<String, Dictionary> dictionaries = new ConcurrentHashMap<>();

@@ -7,15 +7,11 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.CommitTerms;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Strikes;
-import dev.permacode.testkit.KnownIssue;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 final class ActivityTest {
   private static final int HEARTBEATS = 10_000;
@@ -52,14 +48,5 @@ final class ActivityTest {
               new Address("127.0.0.1", 1), List.of(new Envelope(1, 0, 0, report).encode()));
     }
     return activity.count() - before;
-  }
-
-  @Test
-  void anotherJobsBytesHideNoStall(@TempDir Path folder) throws Exception {
-    WatchedTransport idle = new WatchedTransport((_, _) -> new CompletableFuture<>());
-    long before = idle.count();
-    Files.write(folder.resolve("another-jobs"), new byte[2 << 20]);
-    KnownIssue.expectFailure(
-        "hung-worker-holds-the-only-batch", () -> assertThat(idle.count()).isEqualTo(before));
   }
 }

@@ -52,6 +52,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Do writers reach every node, or go through a grid?](shuffle.md)
 - [Placement: a stored ring, and moves that give way](placement.md)
 - [Telling a busy node from a dead one](strikes.md)
+- [Stalls of a healthy load: queues, heirs, racks and probes](stalls.md)
 - [Moving work only when that finishes it sooner](moving-work.md)
 - [Catching up under small loads](catching-up.md)
 - [Healing after disks and neighbours fail](failed-disks.md)

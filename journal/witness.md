@@ -30,7 +30,7 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
 - **The catalog adopts a witness** by a random identity, which is also a file's name there. Zero means that it has none, which covers a new cluster, format 3 and `none` alike. A folder without
   that file is *missing*: loads wait, since a mount may only be late. Nodes that each have a folder of their own can't take turns unnoticed, and each voter reads the witness so that `status` says so before it has to lead.
 - **Lost heads are carried** from entry to entry until they are given up. Otherwise the `resume` of one dictionary would erase what another has lost. A lost dictionary is kept by its name.
-- **A leader that alone can't use it hands over** after 25 s. It doesn't if any other voter is in trouble too, since a new leader that has never reached the witness can't even say what is latest.
+- **A leader that alone can't use it hands over** after 25 s. At first it didn't if any other voter was in trouble too, since a new leader that has never reached the witness can't even say what is latest. Now it [chooses an heir that isn't](stalls.md#the-lead-goes-to-a-voter-that-reaches-the-witness).
 - **A move stays one history.** Entries name the catalog's origin, and a leader also judges those of its kin at other addresses. So a copy that is resumed on the same witness stops its original.
 - **Other clusters' entries are read too,** for [a restored backup and its original](bugs/original-goes-on-beside-its-restore.md).
 - **A stopped catalog writes nothing,** so the newest folders can be put back. The one exception is the drop of a dictionary that was open.

@@ -184,6 +184,10 @@ final class Leadership {
 
   /** Blocks for two seconds at most, and returns whether another voter took over. */
   boolean handOver() {
+    return handOverTo(_ -> true);
+  }
+
+  boolean handOverTo(Predicate<Address> isFit) {
     if (followers().isEmpty()) {
       return false;
     }
@@ -192,7 +196,7 @@ final class Leadership {
       long round = heartbeats.hurry();
       Deadline deadline = new Deadline(voter.scheduler, HANDOVER_STEP);
       while (isHeld() && !deadline.passed()) {
-        Optional<Follower> heir = voter.read(() -> heir(round));
+        Optional<Follower> heir = voter.read(() -> heir(round, isFit));
         if (heir.isPresent()) {
           Post.Sent sent = post.send(heir.get().peer(), new Request.Stand(term));
           boolean taken = voter.await(() -> ended && voter.leader().isPresent(), HANDOVER_STEP);
@@ -207,10 +211,11 @@ final class Leadership {
     }
   }
 
-  private Optional<Follower> heir(long round) {
+  private Optional<Follower> heir(long round, Predicate<Address> isFit) {
     return followers.values().stream()
         .filter(it -> log.roster().keeps(it.id) && log.roster().givesVoteTo(it.id))
         .filter(it -> it.matched() == log.lastIndex() && it.round() >= round)
+        .filter(it -> isFit.test(it.peer().address()))
         .findFirst();
   }
 

@@ -1,8 +1,10 @@
 package dev.permacode.simulator;
 
 import dev.permacode.simulator.checks.Checks;
+import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Coverage;
+import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.faults.Nemesis;
 import dev.permacode.simulator.workload.AlterDrill;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a new cluster goes through storms of faults under load, and must heal after each. */
@@ -110,6 +113,9 @@ final class Simulation {
       FailedNodesDrill.run(workloads);
       heal();
     }
+    if (cluster.voters() > 1 && chance.oneIn(8)) {
+      stormWithoutTheWitnessInOneZone();
+    }
     drill();
     nemesis.echoMinutesLater();
   }
@@ -135,6 +141,29 @@ final class Simulation {
     world.runFor(span);
     world.runUntil(
         () -> workloads.stream().allMatch(Workload::isFinished), chance.millis(1_000, 20_000));
+  }
+
+  /**
+   * The leader and some other machines lose their way to the witness. A storm falls when the lead
+   * is due to move, and loads must then finish though they are still cut off.
+   */
+  private void stormWithoutTheWitnessInOneZone() {
+    List<Host> zone =
+        Stream.concat(
+                cluster.leader().stream(), cluster.hosts().stream().filter(_ -> chance.oneIn(2)))
+            .distinct()
+            .limit(cluster.voters() - 1)
+            .toList();
+    world.log("FAULT", () -> zone.stream().map(Host::name).toList() + " can't reach the witness");
+    zone.forEach(cluster.witness::cutOff);
+    workloads.forEach(each -> each.start(Duration.ofSeconds(1)));
+    world.runFor(chance.millis(22_000, 27_000));
+    storm();
+    endStormAndAwaitLoads();
+    cluster.coverage.reachIf(
+        zone.size() > 1, Case.LOADS_GO_ON_WITH_A_ZONE_CUT_OFF_FROM_THE_WITNESS);
+    cluster.witness.endCutOffs();
+    heal();
   }
 
   private void drill() {
@@ -180,10 +209,14 @@ final class Simulation {
   }
 
   void heal() {
+    endStormAndAwaitLoads();
+    checks.recovery().awaitWholeness();
+  }
+
+  private void endStormAndAwaitLoads() {
     nemesis.endStorm();
     checks
         .recovery()
         .await(() -> workloads.stream().flatMap(each -> each.unfinished().stream()).toList());
-    checks.recovery().awaitWholeness();
   }
 }

@@ -13,14 +13,13 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the racks that a dictionary can't do without. */
+/** Finds the racks that a dictionary or the catalog can't do without. */
 final class Racks {
   private Racks() {}
 
   /** None if the nodes are not spread over racks, or for layouts that are about to change. */
   static Optional<String> warning(Topology topology, List<Layout> settled) {
-    if (topology.members().stream().filter(m -> !m.draining()).map(Member::rack).distinct().count()
-        < 2) {
+    if (!areInUse(topology)) {
       return Optional.empty();
     }
     List<String> vital =
@@ -39,6 +38,28 @@ final class Racks {
         : Optional.of(
             "Loads would stop with the loss of any one of these racks, since each has too many of a shard's replicas: %s. Add nodes in other racks."
                 .formatted(StatusReport.names(vital)));
+  }
+
+  static boolean areInUse(Topology topology) {
+    return topology.members().stream()
+            .filter(m -> !m.draining())
+            .map(Member::rack)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  /** The rack whose loss would leave the catalog no majority, unless any voter's would. */
+  static Optional<String> withTooManyVotes(List<Member> voters) {
+    int spare = (voters.size() - 1) / 2;
+    return voters.stream()
+        .map(Member::rack)
+        .filter(rack -> spare > 0 && !rack.isEmpty() && votesIn(rack, voters) > spare)
+        .findFirst();
+  }
+
+  static long votesIn(String rack, List<Member> voters) {
+    return voters.stream().filter(it -> it.rack().equals(rack)).count();
   }
 
   private static int spare(Layout layout) {

@@ -16,7 +16,8 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
- * Chooses the catalog's voters: successors for those that are drained, and any that are lacking.
+ * Chooses the catalog's voters: successors for those that are drained or crowd a rack, and any that
+ * are lacking.
  */
 final class Seats {
   /** After that many failures, a node of any rack will do. */
@@ -32,6 +33,9 @@ final class Seats {
   /** A voter that has moved is given this long to take its own seat back. */
   private final Deadline vacancy;
 
+  /** Lets a new leader hear from every node, and spaces the moves that nobody has asked for. */
+  private final Deadline spreading;
+
   private CompletableFuture<Boolean> change = CompletableFuture.completedFuture(true);
 
   Seats(Office office, Pulses pulses, int wantedCount) {
@@ -39,6 +43,7 @@ final class Seats {
     this.pulses = pulses;
     this.wantedCount = wantedCount;
     this.vacancy = new Deadline(office.scheduler, Duration.ofSeconds(10));
+    this.spreading = new Deadline(office.scheduler, Duration.ofSeconds(5));
   }
 
   /** Starts a change of voters if one is due and can be made. It does not wait for it. */
@@ -47,6 +52,80 @@ final class Seats {
       vacancy.restart();
     }
     var _ = begin(this::isLeaving);
+  }
+
+  /**
+   * Starts to move one vote out of a rack that has too many. Nothing forces that move, so it waits
+   * until every voter is sound and no dictionary is stopped.
+   */
+  synchronized void spreadOverRacks(Address leader) {
+    List<Address> voters = office.consensus.voters();
+    List<Member> seated = membersAt(voters);
+    Optional<String> crowded = Racks.withTooManyVotes(seated);
+    if (crowded.isEmpty() || !change.isDone() || !spreading.passed() || !isSettled(voters)) {
+      return;
+    }
+    Optional<Member> successor =
+        choose(
+            seated,
+            relievers(crowded.get(), seated).stream().filter(this::isSound).toList(),
+            member -> timesAsked.getOrDefault(member.address(), 0));
+    if (successor.isPresent()) {
+      // A crowded rack has two voters at least, so the leader keeps its vote.
+      Address leaving =
+          seated.reversed().stream()
+              .filter(it -> it.rack().equals(crowded.get()) && !it.address().equals(leader))
+              .findFirst()
+              .orElseThrow()
+              .address();
+      spreading.restart();
+      seat(successor.get(), voters, voters.stream().filter(it -> !it.equals(leaving)).toList());
+    }
+  }
+
+  private boolean isSettled(List<Address> voters) {
+    return voters.size() >= wantedCount
+        && voters.stream()
+            .allMatch(it -> office.catalog.memberAt(it).filter(this::isSound).isPresent())
+        && office.consensus.absentVoters().isEmpty()
+        && pulses.hasEvidence()
+        && office.catalog.topology().layouts().stream()
+            .allMatch(it -> office.catalog.closure(it.spec().id()).isEmpty());
+  }
+
+  private boolean isSound(Member member) {
+    return !member.draining()
+        && pulses.health(member.id()).filter(it -> it.trouble().isEmpty()).isPresent();
+  }
+
+  private List<Member> membersAt(List<Address> voters) {
+    return voters.stream().flatMap(it -> office.catalog.memberAt(it).stream()).toList();
+  }
+
+  /** The running nodes whose rack would still have fewer votes than the crowded one has now. */
+  private List<Member> relievers(String crowded, List<Member> seated) {
+    List<Address> voters = seated.stream().map(Member::address).toList();
+    return candidates(office.catalog.topology().members(), voters).stream()
+        .filter(it -> !it.rack().isEmpty())
+        .filter(it -> Racks.votesIn(it.rack(), seated) + 1 < Racks.votesIn(crowded, seated))
+        .toList();
+  }
+
+  /** For status: names a rack that the catalog can't do without. */
+  Optional<String> rackWarning() {
+    List<Member> seated = membersAt(office.consensus.voters());
+    return Racks.withTooManyVotes(seated)
+        .filter(_ -> Racks.areInUse(office.catalog.topology()))
+        .map(
+            rack ->
+                "Loads would stop with the loss of rack %s, which has %d of the catalog's %d voters. %s"
+                    .formatted(
+                        rack,
+                        Racks.votesIn(rack, seated),
+                        seated.size(),
+                        relievers(rack, seated).isEmpty()
+                            ? "Add nodes in other racks, and a vote will move there."
+                            : "A vote will move out of it once all voters are sound."));
   }
 
   void refuseIfOnlyVoter(Address address) {
@@ -128,11 +207,15 @@ final class Seats {
     if (successor.isEmpty()) {
       return Optional.empty();
     }
-    Address address = successor.get().address();
-    timesAsked.merge(address, 1, Integer::sum);
-    staying.add(address);
-    change = office.consensus.changeVoters(voters, staying);
+    seat(successor.get(), voters, staying);
     return Optional.of(change);
+  }
+
+  private void seat(Member successor, List<Address> voters, List<Address> staying) {
+    timesAsked.merge(successor.address(), 1, Integer::sum);
+    List<Address> wanted = new ArrayList<>(staying);
+    wanted.add(successor.address());
+    change = office.consensus.changeVoters(voters, wanted);
   }
 
   /** A voter that was drained as it moved keeps its vote, like any other that has no successor. */
@@ -165,8 +248,7 @@ final class Seats {
   static Optional<Member> choose(
       List<Member> voters, List<Member> candidates, ToIntFunction<Member> timesAsked) {
     Comparator<Member> byVotesInRack =
-        Comparator.comparingLong(
-            candidate -> voters.stream().filter(it -> it.rack().equals(candidate.rack())).count());
+        Comparator.comparingLong(candidate -> Racks.votesIn(candidate.rack(), voters));
     return candidates.stream()
         .min(
             Comparator.comparingInt((Member it) -> timesAsked.applyAsInt(it) / TRIES_FOR_A_RACK)

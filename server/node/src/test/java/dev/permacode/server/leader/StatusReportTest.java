@@ -72,7 +72,8 @@ class StatusReportTest {
 
   private ClusterStatus status() {
     members().forEach(member -> pulses.answered(member.id(), sound()));
-    return new StatusReport(office, pulses, movers).build(loads, FIRST, List.of(FIRST), List.of());
+    return new StatusReport(office, pulses, movers)
+        .build(loads, FIRST, List.of(FIRST), new Seats(office, pulses, 1));
   }
 
   private static Reply.Health sound() {
@@ -133,7 +134,7 @@ class StatusReportTest {
 
     assertThat(
             new StatusReport(office, pulses, movers)
-                .build(loads, FIRST, List.of(), List.of())
+                .build(loads, FIRST, List.of(), new Seats(office, pulses, 1))
                 .problems())
         .anyMatch(problem -> problem.contains("node:0") && problem.contains("has no address"));
   }

@@ -101,11 +101,14 @@ public final class AllIsWell extends Check {
       return e.getMessage();
     }
     boolean nodeIsGone = hasLostAMember();
+    // Only new machines could end these. A vote that can leave its rack must do so.
+    List<String> problems =
+        status.problems().stream().filter(it -> !it.contains("Add nodes in other racks")).toList();
     if (!status.ready()
         || status.dictionaries().stream().anyMatch(each -> each.shardsDegraded() > 0)
-        || status.problems().stream().anyMatch(problem -> problem.contains("catalog"))
+        || problems.stream().anyMatch(problem -> problem.contains("catalog"))
         || status.nodes().stream().anyMatch(node -> node.voter() && !node.up())
-        || !(status.problems().isEmpty() || nodeIsGone)) {
+        || !(problems.isEmpty() || nodeIsGone)) {
       return "status says " + status;
     } else if (harms != cluster.harms()
         || revision != cluster.truth.catalog().topology().revision()
@@ -115,7 +118,7 @@ public final class AllIsWell extends Check {
     Map<Address, Drive.Image> disks = new LinkedHashMap<>();
     cluster.hosts().forEach(host -> disks.put(host.address(), host.drive().imageAfterPowerLoss()));
     versions.forEach((of, version) -> checkReplicas(disks.values(), of, version));
-    if (status.problems().isEmpty()) {
+    if (problems.isEmpty()) {
       // In an event of its own, since another world can't run inside a fiber.
       List<Host> expendable = cluster.hosts().stream().filter(this::isExpendable).toList();
       cluster.world.after(Duration.ZERO, () -> startCold(disks, expendable, versions));

@@ -47,6 +47,9 @@ public record Settings(
         false);
   }
 
+  /** A {@link #hashSeed} for which it {@link #hasRacks}. */
+  public static final long SEED_WITH_RACKS = 3;
+
   public static final Duration OFTEN = Duration.ofSeconds(4);
 
   /** No scrub falls within a run, so only readers and verify can find damage. */
@@ -75,6 +78,11 @@ public record Settings(
   /** In a quarter of the runs even these few nodes need relays. */
   public int fanOut() {
     return hashSeed % 4 == 0 ? 2 : Tree.FAN_OUT;
+  }
+
+  /** In a fifth of the runs, nodes have racks, and most of the first voters share one. */
+  public boolean hasRacks() {
+    return Math.floorMod(hashSeed, 5) == SEED_WITH_RACKS;
   }
 
   public int majority() {

@@ -70,6 +70,15 @@ public final class SimWitness {
     delay = eachWay;
   }
 
+  /** Every call from that machine fails, until {@link #endCutOffs}. */
+  public void cutOff(Host host) {
+    cutOff.add(host.name());
+  }
+
+  public void endCutOffs() {
+    cutOff.clear();
+  }
+
   public void unmountOn(Host host) {
     unmountedOn.add(host.name());
   }

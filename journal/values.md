@@ -86,6 +86,11 @@ Two faults had one cause: a kind was judged by the spellings of the ids alone. A
 The leader can't read strings, so it advises a kind only if the spellings show no value of another sort (`Spelling.showsOtherThan`). Spellings have no counts, so one
 `guest` among the UUIDs ends the advice, though `alter --as uuid --null guest` would work.
 
+A check of held strings misses the way back. Every string fits `bytes`, but a tester (a model) loaded 100 UUIDs in capitals under `--as uuid`, altered to bytes, and
+counted 201 users of 101: only the lower case is held. So a dictionary that holds anything keeps `uuid` or `integer`. Refusing outright would trap one that an earlier
+release had wrongly given a kind, or a lost alter that must be repeated, so `alter --exact` is the way out. Recording which spellings a kind has read would let more alters pass,
+but costs every row of the hour a scan, and says nothing of earlier releases' loads.
+
 After an erasure no survey is trusted, and a run's own `--as` needs `--exact`. `erase` still surveys first, since a spelling that is known refuses even an exact run.
 
 ## Cost

@@ -193,6 +193,8 @@ final class ValuesTest extends Workbench {
     assertThat(run("load", "upper.txt", "--exact", "--out", "-").succeeded().out().lines())
         .isEqualTo(model.codes(ids));
     run("load", "upper.txt", "--as", "integer").failed(1, "holds its values as uuid");
+    run("alter", "--as", "bytes").failed(1, "second code", "--exact");
+    run("alter", "--as", "bytes", "--exact").succeeded();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +25,12 @@ final class AlterCommand extends DictionaryCommand {
       description = "Take back an earlier --null. Repeatable.")
   List<String> notNulls = new ArrayList<>();
 
+  @Option(
+      names = "--exact",
+      description =
+          "Leave --as uuid or integer, though any other spelling of a held id then gets a second code.")
+  boolean exact;
+
   record Report(
       String dictionary,
       @Nullable String as,
@@ -34,10 +41,11 @@ final class AlterCommand extends DictionaryCommand {
   @Override
   void run(Permacode permacode) {
     Dictionary dictionary = dictionary(permacode);
+    UnaryOperator<Rule> change = old -> changes.applyTo(withoutNotNulls(old));
     Rule rule =
         changes.isEmpty() && notNulls.isEmpty()
             ? dictionary.rule()
-            : dictionary.alter(old -> changes.applyTo(withoutNotNulls(old)));
+            : exact ? dictionary.alterExactly(change) : dictionary.alter(change);
     printer.print(
         new Report(
             name,

@@ -26,7 +26,8 @@ final class Alteration {
     this.shardMap = opened.shardMap;
   }
 
-  Rule run(UnaryOperator<Rule> change) {
+  /** See {@link Dictionary#alterExactly} for {@code mayLeaveKind}. */
+  Rule run(UnaryOperator<Rule> change, boolean mayLeaveKind) {
     Reply.Versions now = opened.newest(true);
     RuleState old = now.values();
     long random =
@@ -41,6 +42,8 @@ final class Alteration {
     boolean lacksLocks = old.rule().strays().length > 0 && old.rule().lockedStrays().isEmpty();
     Rule rule = wanted.isSetLike(old.rule()) && !lacksLocks ? old.rule() : wanted.withId(next);
     boolean audits = rule.kind() != old.rule().kind() && rule.kind() != ValueKind.BYTES;
+    boolean mustBeEmpty =
+        !mayLeaveKind && old.rule().kind() != ValueKind.BYTES && rule.kind() != old.rule().kind();
     // The audit can't read erased ids, but their loads have recorded how they were spelled.
     List<Form> recorded = old.spellings().onlyForm(rule.kind()).stream().toList();
     KindAudit audit = new KindAudit(rule.withForms(recorded, new long[0]));
@@ -53,7 +56,11 @@ final class Alteration {
                 .formatted(shardMap.spec.name()));
       }
       long size = now.lineage().head().size();
-      Optional<Head> checked = audits ? Optional.of(now.lineage().head()) : Optional.empty();
+      if (mustBeEmpty && now.lineage().count(shardMap.spec) > 0) {
+        throw wouldForgetSpellings(old.rule().kind());
+      }
+      Optional<Head> checked =
+          audits || mustBeEmpty ? Optional.of(now.lineage().head()) : Optional.empty();
       Rule fitted = audits ? audit.fit(opened.snapshot(now)) : rule;
       // The catalog checks this too, but a restore may have tombstones and no record of them.
       boolean findsErased =
@@ -83,6 +90,16 @@ final class Alteration {
       commitVersionUnder(now.values().rule(), now.lineage().head().version());
     }
     return now.values().rule();
+  }
+
+  /** The dictionary holds one spelling of each id, and nothing records which others were loaded. */
+  private PermacodeException wouldForgetSpellings(ValueKind kind) {
+    return KindAudit.refusal(
+        ("'%s' has read every spelling of its ids as one %s, so without that kind an id that it has"
+                + " loaded could get a second code. To let in rows that are no ids, keep the kind"
+                + " and use --null or --max-invalid. Only if every id will come exactly as it"
+                + " decodes, add --exact (alterExactly in a program).")
+            .formatted(shardMap.spec.name(), kind));
   }
 
   private Rule withLockedStrays(Rule rule, Reply.Versions now) {

@@ -137,7 +137,7 @@ class SpellingChecks extends Checks {
         .hasMessageNotContaining("guest");
 
     // Rows that are read again, and a rerun, go by the version's own rule.
-    plain.alter(rule -> rule.withKind(ValueKind.BYTES).withNulls(List.of()));
+    plain.alterExactly(rule -> rule.withKind(ValueKind.BYTES).withNulls(List.of()));
     loaded.unpersist();
     for (LoadedFrame run : List.of(loaded, users().load(dirty, "id", "hour"))) {
       assertThat(List.of(run.result().nulls(), run.result().invalid())).containsExactly(1L, 4L);

@@ -9,6 +9,7 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,6 +76,25 @@ class KindFitsTest {
 
     mixed.alter(rule -> rule.withKind(kind).withNulls(List.of(other)));
     mixed.load(next);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INTEGER, 007", "UUID, " + UPPER})
+  void aKindThatHasRespelledIdsIsLeftOnlyOnTheUsersWord(ValueKind kind, String id) {
+    Dictionary ids = holding(List.of());
+    ids.alter(kind);
+    ids.alter(ValueKind.BYTES);
+    ids.alter(kind);
+    Strings row = Strings.of(List.of(id));
+    long code = ids.load(row).codes().get(0);
+
+    assertThatThrownBy(() -> ids.alter(ValueKind.BYTES))
+        .hasMessageContainingAll("second code", "--exact");
+    assertThatThrownBy(() -> ids.alter(_ -> Rule.DEFAULT)).hasMessageContaining("second code");
+    assertThat(ids.load(row).codes().get(0)).isEqualTo(code);
+
+    assertThat(ids.alterExactly(rule -> rule.withKind(ValueKind.BYTES)).kind())
+        .isEqualTo(ValueKind.BYTES);
   }
 
   @Test

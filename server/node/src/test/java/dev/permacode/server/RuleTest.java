@@ -321,7 +321,7 @@ class RuleTest {
   void aVersionKeepsItsRuleForRerunsAndPinnedReads() {
     Dictionary numbers = create(INTEGERS);
     numbers.load("first", of("007"));
-    numbers.alter(ValueKind.BYTES);
+    numbers.alterExactly(rule -> rule.withKind(ValueKind.BYTES));
     assertThat(numbers.latest().find(of("007")).has(0)).isFalse();
     numbers.load("second", of("007"));
     assertThat(numbers.load("first", of("007")).codes().get(0)).isOne();
@@ -335,7 +335,7 @@ class RuleTest {
     Dictionary numbers = create(BYTES);
     numbers.load(of("7"));
     for (ValueKind kind : List.of(ValueKind.INTEGER, ValueKind.BYTES)) {
-      numbers.alter(kind);
+      numbers.alterExactly(rule -> rule.withKind(kind));
       Snapshot latest = numbers.latest();
       assertThat(numbers.at(latest.version()).find(of("007")).array())
           .isEqualTo(latest.find(of("007")).array());
@@ -358,7 +358,7 @@ class RuleTest {
     assertThat(users.load(raw).codes().array()).isEqualTo(codes);
     assertThat(users.latest().encode(of("ABCDEFGHIJKLMNOP")).get(0)).isEqualTo(codes[1]);
 
-    users.alter(ValueKind.BYTES);
+    users.alterExactly(rule -> rule.withKind(ValueKind.BYTES));
     users.load(of(likeText));
     assertRefused(() -> users.alter(ValueKind.UUID), "ABCDEFGHIJKLMNOP", likeText);
   }
@@ -368,7 +368,7 @@ class RuleTest {
     Dictionary users = create(BYTES);
     users.load(of(upper(1)));
     // As after an upgrade: no kind, and strings that no load has looked at.
-    users.alter(_ -> Rule.DEFAULT);
+    users.alterExactly(_ -> Rule.DEFAULT);
     try (BulkEncoder encoder = users.latest().reading(Reading.DEFAULT).bulkEncoder()) {
       fill(encoder.newStream(), of(lower(1)));
       assertRefused(encoder::finish, "holds a UUID in upper case");
@@ -427,7 +427,7 @@ class RuleTest {
     numbers.load(of("7"));
     try (Load load = numbers.begin(LoadOptions.defaults().withId("hour"))) {
       fill(load.newStream(), of("007"));
-      numbers.alter(ValueKind.BYTES);
+      numbers.alterExactly(rule -> rule.withKind(ValueKind.BYTES));
       numbers.load("hour", of("007"));
       assertThatThrownBy(load::commit).hasMessageContainingAll("was altered", "run it again");
     }
@@ -467,7 +467,7 @@ class RuleTest {
           .endsWith(4_001);
     }
 
-    users.alter(ValueKind.BYTES);
+    users.alterExactly(old -> old.withKind(ValueKind.BYTES));
     users.load(of(lower(0), lower(7)));
     assertRefused(() -> users.alter(ValueKind.UUID), "2 of the strings", held.apply(0), upper(7));
     assertThat(users.kind()).isEqualTo(ValueKind.BYTES);

@@ -180,7 +180,7 @@ class WatchedClientTest {
    * Leaves the dictionary with no kind, and with these for all that is known of its new strings.
    */
   private void addAsAnEarlierRelease(Dictionary users, String value, Spelling... spellings) {
-    users.alter(ValueKind.BYTES);
+    users.alterExactly(rule -> rule.withKind(ValueKind.BYTES));
     users.load(Strings.of(List.of(value)));
     CatalogClient catalog =
         new CatalogClient(new SystemScheduler(), network, List.of(nodes.address(0)));
@@ -195,7 +195,7 @@ class WatchedClientTest {
     Head head = catalog.call(new CatalogRequest.Latest(id, false, 0, ""), timeout).lineage().head();
     catalog.call(
         new CatalogRequest.Survey(id, head, 0, new Spellings(List.of(spellings))), timeout);
-    users.alter(_ -> Rule.DEFAULT);
+    users.alterExactly(_ -> Rule.DEFAULT);
   }
 
   private static void encodeInBulk(Snapshot version, String value) {
@@ -217,7 +217,7 @@ class WatchedClientTest {
     Dictionary users = create(2);
     users.load(Strings.of(List.of("guest_1")));
     long first = users.latest().version();
-    users.alter(_ -> Rule.DEFAULT);
+    users.alterExactly(_ -> Rule.DEFAULT);
     if (ofThisRelease.equals("a load")) {
       users.load(Strings.of(List.of("guest_2")));
     }
@@ -234,7 +234,7 @@ class WatchedClientTest {
   @Test
   void stringsThatThisReleaseLoadedAreNotReadAgain() {
     Dictionary users = create(2);
-    users.alter(_ -> Rule.DEFAULT);
+    users.alterExactly(_ -> Rule.DEFAULT);
     AtomicInteger surveys = new AtomicInteger();
     Dictionary counted =
         watched(
@@ -394,7 +394,8 @@ class WatchedClientTest {
     assertThat(numbers.at(2).encode(padded).get(0)).isOne();
     assertThat(numbers.latest().encode(padded).get(0)).isOne();
 
-    assertThatThrownBy(() -> cutShort.alter(ValueKind.BYTES)).hasMessageContaining("again");
+    assertThatThrownBy(() -> cutShort.alterExactly(rule -> rule.withKind(ValueKind.BYTES)))
+        .hasMessageContaining("again");
     assertThat(numbers.latest().encode(padded).get(0)).isOne();
   }
 

@@ -334,7 +334,7 @@ class BackupTest extends ScriptedCluster {
 
   @Test
   void aRestoreFromBeforeAStrayTakesLoadsOnceItsCodeIsRetired() {
-    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.BYTES)));
+    call(it -> it.dictionary(IDS).alterExactly(rule -> rule.withKind(ValueKind.BYTES)));
     load(IDS, "5");
     load(IDS, "007");
     call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));

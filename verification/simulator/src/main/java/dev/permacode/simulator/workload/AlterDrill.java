@@ -220,7 +220,7 @@ public final class AlterDrill {
                         changedKind = rule.kind() != kind;
                         return rule.withKind(kind);
                       };
-                  confirmed = Optional.of(dictionary.alter(change));
+                  confirmed = Optional.of(dictionary.alterExactly(change));
                 })));
     holdsAlters = false;
   }

@@ -15,6 +15,13 @@
   </properties>
 
   <dependencies>
+    <!-- Optional, since the Spark connector has a shaded copy. -->
+    <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-core</artifactId>
+      <version>${project.version}</version>
+      <optional>true</optional>
+    </dependency>
     <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>

@@ -32,6 +32,18 @@
       <artifactId>permacode-sql</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only for the tags of cells, which need no library. -->
+    <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-core</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>io.trino</groupId>
       <artifactId>trino-spi</artifactId>

@@ -9,6 +9,6 @@
 - **Test:** `MergeChecks`. `CountChecks` puts the same random questions to sets of strings, `count`, Spark SQL and ClickHouse.
 - **Cost:** A job over the footers of each such scan, when the query is planned, so also for `explain`. A `GROUP BY` that keeps two dictionaries apart is refused too, as by `count`.
   Writing bitmaps takes such a job too. Those that 0.5.0's Spark wrote need `assumeSame` or `--assume-same` beside new ones.
-- **What stays:** ClickHouse runs none of our code, and Trino gives a function only cells. Portable Roaring has no field for a mark, so the set of code 1 is the same bytes in every dictionary.
-  `OtherEnginesTest.clickHouseDoesNotMergeTwoDictionariesTables` is expected to fail.
-- **Open:** Sets off those paths, as in Delta or behind a checkpoint, pass. To refuse them would refuse every such table, since `vouch` takes no sets. `MergeChecks.setsOfTwoDictionariesAreRefusedBehindACheckpoint` is expected to fail.
+- **Second fix:** ClickHouse, Trino, and Spark behind a checkpoint see only cells. Each cell now [names its dictionary](../tags-in-cells.md), and every merge checks that.
+  The tests are `OtherEnginesTest.clickHouseDoesNotMergeTwoDictionariesTables`, `PluginTest`, `MergeChecks.setsOfTwoDictionariesAreRefusedBehindACheckpoint` and `BitmapTablesTest.norAreTheirCellsOnceTheMarksAreGone`.
+- **What stays:** Where no mark is read, nothing tells apart two histories of one dictionary, or cells that have no tag: those of releases up to 0.6.0, and those that Trino makes of codes.

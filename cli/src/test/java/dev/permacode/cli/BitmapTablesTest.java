@@ -243,6 +243,41 @@ final class BitmapTablesTest extends Workbench {
 
   @Test
   @EnabledIfEnvironmentVariable(named = PYTHON, matches = ".+")
+  void norAreTheirCellsOnceTheMarksAreGone(TestCluster cluster) throws Exception {
+    for (String name : List.of("a", "b")) {
+      create(cluster, new Model());
+      run("load", write(name + ".txt", List.of(name)), "--out", "coded/" + name).succeeded();
+      cli.run("bitmap", "coded/" + name, "--table", "--out", name).succeeded();
+    }
+    String script =
+        """
+        import pathlib, pyarrow as pa, pyarrow.parquet as pq, pyroaring
+        a, b = pq.read_table("a"), pq.read_table("b")
+        pq.write_table(pa.concat_tables([a, b]), "joined.parquet")
+        for name, table in ("a", a), ("b", b):
+            pq.write_table(table.replace_schema_metadata(), name + ".parquet")
+            cell = table["bitmap"][0].as_py()
+            assert list(pyroaring.BitMap64.deserialize(cell)) == [1]
+            assert table.schema.metadata[b"permacode.mark.bitmap"][:16].decode() == cell[-16:-8].hex()
+            pathlib.Path(name + ".roaring").write_bytes(cell)
+        """;
+    cli.launchedBy(System.getenv(PYTHON)).run("-c", script).succeeded();
+    table(write("bare.csv", "code\n2\n"), "bare");
+    cli.run("bitmap", "a.parquet", "bare", "--table", "--out=rolled").succeeded();
+    assertThat(count("rolled", "a", "--assume-same")).isEqualTo("2\n");
+
+    for (String mixed :
+        List.of("joined.parquet", "a.parquet b.parquet", "rolled b", "a.roaring b.roaring")) {
+      cli.run("count", List.of(mixed.split(" ")), "--assume-same")
+          .failed(1, "different dictionaries");
+    }
+    for (String theirs : List.of("a.parquet", "a.roaring")) {
+      run("decode", theirs, "--assume-same", "--out=-").failed(1, "different dictionaries");
+    }
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = PYTHON, matches = ".+")
   void pyarrowReadsOursAndWeReadIts() throws Exception {
     String rows =
         LongStream.rangeClosed(1, 1_200_000)

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.ClickHouse;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.sql.Connection;
@@ -111,9 +110,20 @@ final class OtherEnginesTest extends Workbench {
           .succeeded();
     }
     String query = Page.read("docs/sql.md").section("ClickHouse").examples("sql").getFirst();
-    String counts = ClickHouse.query(folder, query).out();
+    assertThat(ClickHouse.query(folder, query))
+        .matches(result -> result.status() != 0 && result.err().contains("different dictionaries"));
 
-    KnownIssue.expectFailure(
-        "sql-merges-two-dictionaries", () -> assertThat(counts).isNotEqualTo("1\t1\n"));
+    // These cells have no tag, like those of earlier releases.
+    String bare = write("bare.csv", "campaign_code,code\n1,7\n2,7\n");
+    cli.run(
+            "bitmap",
+            bare,
+            "--column=code",
+            "--by=campaign_code",
+            "--table",
+            "--out=tables/bob",
+            "--overwrite")
+        .succeeded();
+    assertThat(ClickHouse.query(folder, query).succeeded().out()).isEqualTo("1\t2\n2\t1\n");
   }
 }

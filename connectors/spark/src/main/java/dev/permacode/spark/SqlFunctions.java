@@ -3,6 +3,7 @@ package dev.permacode.spark;
 import static org.apache.spark.sql.types.DataTypes.BinaryType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 
+import dev.permacode.core.DictionaryTag;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.Catalyst;
 import dev.permacode.spark.plan.Planner;
@@ -95,7 +96,11 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
           "Bitmaps are binary, and these are of the type %s.".formatted(given.simpleString()));
     }
     return new SetAggregate(
-        given.equals(wanted) ? cells : new Cast(cells, wanted, Option.empty()), kind, 0, 0);
+        given.equals(wanted) ? cells : new Cast(cells, wanted, Option.empty()),
+        kind,
+        DictionaryTag.NONE,
+        0,
+        0);
   }
 
   /** A float has lost digits, and text may become null. */

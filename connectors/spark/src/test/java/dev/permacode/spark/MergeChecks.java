@@ -156,8 +156,37 @@ class MergeChecks extends Checks {
           .createOrReplaceTempView(kind);
     }
     var merged = spark.sql("SELECT permacode_or(users.bitmap, devices.bitmap) FROM users, devices");
-    KnownIssue.expectFailure(
-        "sql-merges-two-dictionaries", () -> assertThatThrownBy(merged::collectAsList));
+    assertThatThrownBy(merged::collectAsList).hasStackTraceContaining("different dictionaries");
+    assertThat(
+            spark
+                .sql(
+                    "SELECT permacode_count(permacode_or(a.bitmap, b.bitmap)) FROM users a, users b")
+                .head()
+                .getLong(0))
+        .isOne();
+  }
+
+  @Test
+  void soAreThoseThatAreMadeOfCheckpointedCodes() throws Exception {
+    for (String kind : List.of("users", "devices")) {
+      var codes =
+          SparkDictionary.open(spark, client.create(kind + plain.name()).name())
+              .load(spark.sql("SELECT 'ann' AS id"), "id")
+              .frame()
+              .localCheckpoint();
+      codes.createOrReplaceTempView(kind);
+      codes
+          .selectExpr("array(permacode_bitmap_agg(id_code)) AS sets")
+          .localCheckpoint()
+          .createOrReplaceTempView("sets_of_" + kind);
+    }
+    for (String query :
+        List.of(
+            "SELECT permacode_bitmap_agg(id_code) FROM (TABLE users UNION ALL TABLE devices)",
+            "SELECT permacode_union_agg(sets[0]) FROM (TABLE sets_of_users UNION ALL TABLE sets_of_devices)")) {
+      assertThatThrownBy(() -> spark.sql(query).collect(), query)
+          .hasStackTraceContaining("different dictionaries");
+    }
   }
 
   @Test

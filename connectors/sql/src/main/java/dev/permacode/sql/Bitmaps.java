@@ -4,8 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The functions of single cells, which are in portable 64-bit Roaring. Other bytes give an {@link
- * IllegalArgumentException}. A null, as an outer join gives for a missing group, is the empty set.
+ * The functions of single cells, which are in portable 64-bit Roaring. Other bytes, or two cells
+ * whose tags name different dictionaries, give an {@link IllegalArgumentException}. A null, as an
+ * outer join gives for a missing group, is the empty set.
  */
 public final class Bitmaps {
   /** An engine holds an array in memory whole. */

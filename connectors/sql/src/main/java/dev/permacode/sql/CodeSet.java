@@ -2,6 +2,7 @@ package dev.permacode.sql;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.permacode.core.DictionaryTag;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
@@ -25,6 +26,17 @@ final class CodeSet implements Serializable {
 
   private final TreeMap<Long, RoaringBitmap> buckets = new TreeMap<>();
 
+  /** Its {@link DictionaryTag}. */
+  private long dictionary;
+
+  CodeSet() {
+    this(DictionaryTag.NONE);
+  }
+
+  CodeSet(long dictionary) {
+    this.dictionary = dictionary;
+  }
+
   static CodeSet read(byte[] cell) {
     CodeSet set = new CodeSet();
     ByteBuffer in = ByteBuffer.wrap(cell).order(LITTLE_ENDIAN);
@@ -41,7 +53,8 @@ final class CodeSet implements Serializable {
           throw new IOException("A top half is there twice.");
         }
       }
-      if (in.hasRemaining()) {
+      set.dictionary = DictionaryTag.atEndOf(in);
+      if (in.remaining() != set.bytesOfTag()) {
         throw new IOException("Bytes are left over.");
       }
     } catch (IOException | RuntimeException e) {
@@ -60,10 +73,16 @@ final class CodeSet implements Serializable {
   }
 
   private CodeSet with(BinaryOperator<RoaringBitmap> operator, CodeSet other) {
+    if (DictionaryTag.differ(dictionary, other.dictionary)) {
+      throw new IllegalArgumentException(
+          ("Permacode can't merge bitmaps of different dictionaries (%016x and %016x). Keep each"
+                  + " dictionary's tables apart.")
+              .formatted(dictionary, other.dictionary));
+    }
     TreeSet<Long> highs = new TreeSet<>(buckets.keySet());
     highs.addAll(other.buckets.keySet());
     RoaringBitmap none = new RoaringBitmap();
-    CodeSet result = new CodeSet();
+    CodeSet result = new CodeSet(dictionary == DictionaryTag.NONE ? other.dictionary : dictionary);
     for (long high : highs) {
       result.buckets.put(
           high,
@@ -99,9 +118,15 @@ final class CodeSet implements Serializable {
         buckets.values().stream()
             .mapToLong(lows -> Integer.BYTES + lows.serializedSizeInBytes())
             .sum();
-    ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(Long.BYTES + bytes)).order(LITTLE_ENDIAN);
+    ByteBuffer out =
+        ByteBuffer.allocate(Math.toIntExact(Long.BYTES + bytes + bytesOfTag()))
+            .order(LITTLE_ENDIAN);
     out.putLong(buckets.size());
     buckets.forEach((high, lows) -> lows.serialize(out.putInt(high.intValue())));
-    return out.array();
+    return DictionaryTag.put(out, dictionary).array();
+  }
+
+  private int bytesOfTag() {
+    return dictionary == DictionaryTag.NONE ? 0 : DictionaryTag.BYTES;
   }
 }

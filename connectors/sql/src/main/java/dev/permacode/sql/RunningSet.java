@@ -1,5 +1,6 @@
 package dev.permacode.sql;
 
+import dev.permacode.core.DictionaryTag;
 import java.io.Serializable;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public final class RunningSet implements Serializable {
   private static final int ENOUGH_BYTES = 16 << 20;
 
   private final boolean intersects;
+  private final long dictionary;
   private final ArrayList<byte[]> cells = new ArrayList<>();
   private @Nullable CodeSet codes;
   private long mergedBytes;
@@ -27,7 +29,13 @@ public final class RunningSet implements Serializable {
   private long waitingBytes;
 
   public RunningSet(boolean intersects) {
+    this(intersects, DictionaryTag.NONE);
+  }
+
+  /** {@code dictionary} is the {@link DictionaryTag} of the codes that {@link #addCode} gets. */
+  public RunningSet(boolean intersects, long dictionary) {
     this.intersects = intersects;
+    this.dictionary = dictionary;
   }
 
   /** For a union. */
@@ -35,7 +43,7 @@ public final class RunningSet implements Serializable {
     if (code < 1) {
       throw new IllegalArgumentException(code + " is not a code: codes start at 1.");
     }
-    codes = codes == null ? new CodeSet() : codes;
+    codes = codes == null ? new CodeSet(dictionary) : codes;
     // Each merge copies the set, so as many codes wait as it has containers, or more.
     if (codes.add(code) && ++waitingCodes > Math.max(ENOUGH_CODES, mergedBytes / Long.BYTES)) {
       mergeWaiting();

@@ -100,6 +100,30 @@ final class PluginTest {
           .containsExactly(0L, 0L, 1L, 1L, 0L, 0L, 0L);
       assertThatThrownBy(() -> trino.execute("SELECT permacode_count(X'0102')"))
           .hasMessageContaining("not a bitmap");
+      checkTags(trino);
+    }
+  }
+
+  private static void checkTags(QueryRunner trino) {
+    String cells =
+        """
+        WITH cells AS (
+          SELECT bare, bare || X'00000000000000aa' || to_utf8('permdict') AS ours,
+            bare || X'00000000000000bb' || to_utf8('permdict') AS theirs
+          FROM (SELECT permacode_bitmap_agg(7) AS bare))
+        """;
+    String sound = "SELECT permacode_or(bare, permacode_and(ours, ours)) = ours FROM cells";
+    assertThat(trino.execute(cells + sound).getOnlyValue()).isEqualTo(true);
+    for (String mixed :
+        List.of(
+            "permacode_or(ours, theirs)",
+            "permacode_and(ours, theirs)",
+            "permacode_andnot(permacode_or(bare, ours), theirs)",
+            "permacode_union_agg(each)",
+            "permacode_intersect_agg(each)")) {
+      String query = "SELECT " + mixed + " FROM cells, unnest(ARRAY[ours, bare, theirs]) t(each)";
+      assertThatThrownBy(() -> trino.execute(cells + query), mixed)
+          .hasMessageContaining("different dictionaries");
     }
   }
 }

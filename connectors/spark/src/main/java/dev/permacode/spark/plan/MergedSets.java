@@ -1,16 +1,17 @@
 package dev.permacode.spark.plan;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 
-/** Finds where a query makes one set of several, for a check that may refuse it. */
+/**
+ * Finds where a query makes one set of several, for a check that may refuse it. A new bitmap of
+ * codes gets the tag of the dictionary that the check names.
+ */
 public final class MergedSets extends Rule<LogicalPlan> {
   private static final Set<String> OURS =
       Set.of(
@@ -27,10 +28,16 @@ public final class MergedSets extends Rule<LogicalPlan> {
   /** The arguments of one call. Spark's own functions take any bytes for an array of bits. */
   public record Call(Provenance sets, boolean isSparksOwn) {}
 
-  private final Consumer<List<Call>> check;
+  /** Judges the calls of one plan. */
+  public interface Check {
+    /** Refuses the call, or gives the tag of its codes' dictionary, as far as that is known. */
+    long dictionaryOf(Call call);
+  }
 
-  public MergedSets(Consumer<List<Call>> check) {
-    this.check = check;
+  private final Supplier<Check> checks;
+
+  public MergedSets(Supplier<Check> checks) {
+    this.checks = checks;
   }
 
   static boolean isOurs(Expression cells) {
@@ -44,21 +51,21 @@ public final class MergedSets extends Rule<LogicalPlan> {
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    List<Call> calls = new ArrayList<>();
-    findIn(plan, new Tracer(), calls);
-    check.accept(calls);
-    return plan;
+    return checked(plan, new Tracer(), checks.get());
   }
 
-  private static void findIn(LogicalPlan plan, Tracer tracer, List<Call> found) {
-    Catalyst.<Expression>list(plan, "expressions").forEach(it -> findIn(plan, it, tracer, found));
-    Catalyst.<LogicalPlan>list(plan, "children").forEach(child -> findIn(child, tracer, found));
+  private static LogicalPlan checked(LogicalPlan plan, Tracer tracer, Check check) {
+    return plan.mapExpressions(cells -> checked(plan, cells, tracer, check))
+        .mapChildren(child -> checked(child, tracer, check));
   }
 
-  private static void findIn(LogicalPlan plan, Expression cells, Tracer tracer, List<Call> found) {
+  private static Expression checked(
+      LogicalPlan plan, Expression cells, Tracer tracer, Check check) {
+    Expression own = cells;
     if (isOurs(cells) || isSparksOwn(cells)) {
-      found.add(new Call(tracer.ofSets(plan, cells), isSparksOwn(cells)));
+      long tag = check.dictionaryOf(new Call(tracer.ofSets(plan, cells), isSparksOwn(cells)));
+      own = cells instanceof SetAggregate aggregate ? aggregate.ofDictionary(tag) : cells;
     }
-    Catalyst.<Expression>list(cells, "children").forEach(it -> findIn(plan, it, tracer, found));
+    return own.mapChildren(argument -> checked(plan, argument, tracer, check));
   }
 }

@@ -43,19 +43,29 @@ public final class SetAggregate extends TypedImperativeAggregate<RunningSet>
 
   private final Expression child;
   private final Kind kind;
+  private final long dictionary;
   private final int mutableOffset;
   private final int inputOffset;
 
-  public SetAggregate(Expression child, Kind kind, int mutableOffset, int inputOffset) {
+  /** {@code dictionary} is the tag that a bitmap of codes gets. */
+  public SetAggregate(
+      Expression child, Kind kind, long dictionary, int mutableOffset, int inputOffset) {
     this.child = child;
     this.kind = kind;
+    this.dictionary = dictionary;
     this.mutableOffset = mutableOffset;
     this.inputOffset = inputOffset;
   }
 
+  SetAggregate ofDictionary(long tag) {
+    return kind == Kind.BITMAP
+        ? new SetAggregate(child, kind, tag, mutableOffset, inputOffset)
+        : this;
+  }
+
   @Override
   public RunningSet createAggregationBuffer() {
-    return new RunningSet(kind == Kind.INTERSECT);
+    return new RunningSet(kind == Kind.INTERSECT, dictionary);
   }
 
   @Override
@@ -115,7 +125,7 @@ public final class SetAggregate extends TypedImperativeAggregate<RunningSet>
 
   @Override
   public ImperativeAggregate withNewMutableAggBufferOffset(int offset) {
-    return new SetAggregate(child, kind, offset, inputOffset);
+    return new SetAggregate(child, kind, dictionary, offset, inputOffset);
   }
 
   @Override
@@ -125,7 +135,7 @@ public final class SetAggregate extends TypedImperativeAggregate<RunningSet>
 
   @Override
   public ImperativeAggregate withNewInputAggBufferOffset(int offset) {
-    return new SetAggregate(child, kind, mutableOffset, offset);
+    return new SetAggregate(child, kind, dictionary, mutableOffset, offset);
   }
 
   @Override
@@ -147,7 +157,7 @@ public final class SetAggregate extends TypedImperativeAggregate<RunningSet>
 
   private SetAggregate over(Object children) {
     Expression cells = Catalyst.<Expression>list(children).get(0);
-    return new SetAggregate(cells, kind, mutableOffset, inputOffset);
+    return new SetAggregate(cells, kind, dictionary, mutableOffset, inputOffset);
   }
 
   @Override
@@ -172,7 +182,7 @@ public final class SetAggregate extends TypedImperativeAggregate<RunningSet>
 
   @Override
   public List<Object> parts() {
-    return List.of(child, kind, mutableOffset, inputOffset);
+    return List.of(child, kind, dictionary, mutableOffset, inputOffset);
   }
 
   @Override

@@ -87,7 +87,15 @@ public final class Decoding implements Batches<Strings> {
     return bitmap.members();
   }
 
+  /** Refuses bitmaps whose tag names another dictionary. */
+  public static void checkDictionary(Snapshot snapshot, long tag, String holder) {
+    SoleDictionary dictionary = new SoleDictionary();
+    dictionary.add(snapshot.mark(), snapshot.toString());
+    dictionary.add(tag, holder);
+  }
+
   public static void checkWithin(Snapshot snapshot, Bitmap bitmap, String holder) {
+    checkDictionary(snapshot, bitmap.dictionary(), holder);
     if (!bitmap.isEmpty()) {
       for (long code : List.of(bitmap.first(), bitmap.last())) {
         if (!snapshot.holds(code)) {

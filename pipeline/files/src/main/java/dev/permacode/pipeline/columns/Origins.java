@@ -38,6 +38,13 @@ public final class Origins {
     }
   }
 
+  /** Has the bitmaps that these origins are of held against their marks' dictionary. */
+  public void nameTo(SoleDictionary dictionary) {
+    holders.entrySet().stream()
+        .findFirst()
+        .ifPresent(first -> dictionary.add(first.getKey(), "the mark on " + first.getValue()));
+  }
+
   boolean hasUnknown() {
     return unknown != null;
   }

@@ -4,6 +4,7 @@ import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.bitmap.RunningUnion;
+import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.store.Location;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 record BitmapFile(
     Location folder, String name, @Nullable String label, long bytes, long fingerprint) {
-  Bitmap read() {
+  Bitmap read(SoleDictionary dictionary) {
     Source source = source();
     Bitmap bitmap = BitmapFormat.read(source);
     checkUnchanged(source);
+    dictionary.add(bitmap.dictionary(), source.name());
     return bitmap;
   }
 
@@ -30,9 +32,14 @@ record BitmapFile(
     return count;
   }
 
-  void addInPieces(RunningUnion union) {
+  void addInPieces(RunningUnion union, SoleDictionary dictionary) {
     Source source = source();
-    BitmapFormat.readInPieces(source, piece -> union.add(List.of(piece)));
+    BitmapFormat.readInPieces(
+        source,
+        piece -> {
+          dictionary.add(piece.dictionary(), source.name());
+          union.add(List.of(piece));
+        });
     checkUnchanged(source);
   }
 

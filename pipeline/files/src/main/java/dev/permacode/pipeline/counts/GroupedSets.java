@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.formats.bitmap.LargeBitmap;
+import dev.permacode.pipeline.columns.SoleDictionary;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,6 +11,12 @@ import java.util.function.Function;
 public abstract class GroupedSets {
   final LongAdder rows = new LongAdder();
   final LongAdder nulls = new LongAdder();
+  private final SoleDictionary dictionary = new SoleDictionary();
+
+  /** Whose codes the sets have. Every cell that is merged has been held against it. */
+  public SoleDictionary dictionary() {
+    return dictionary;
+  }
 
   public long rows() {
     return rows.sum();

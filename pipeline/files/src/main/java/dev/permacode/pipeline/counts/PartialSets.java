@@ -27,11 +27,14 @@ public record PartialSets(@Tag(1) List<Cell> cells, @Tag(2) long rows, @Tag(3) l
   /** Builds the sets, and returns what gives them out as blocks. */
   public static Consumer<Consumer<byte[]>> of(GroupedSets sets, GroupKeys keys, Spool spool)
       throws IOException, InterruptedException {
+    long dictionary = sets.dictionary().tag();
     Map<Integer, List<Supplier<byte[]>>> built =
         sets.build(
             set ->
                 (set.pieces().isEmpty() ? List.of(Bitmap.of()) : set.pieces())
-                    .stream().map(piece -> spool.keep(BitmapFormat.ROARING.write(piece))).toList());
+                    .stream()
+                        .map(piece -> spool.keep(BitmapFormat.writeCell(piece, dictionary)))
+                        .toList());
     List<List<GroupLabel>> labels = keys.labels();
     return blocks -> {
       List<Cell> cells = new ArrayList<>();

@@ -49,7 +49,8 @@ public final class TableFiles {
     writer = new BitmapTableWriter(names, marks, Json.of(MadeFrom.of(from)));
 
     Parallel.Pending<List<List<GroupLabel>>> ranking = Parallel.start(keys::labels);
-    Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, spool));
+    long dictionary = sets.dictionary().tag();
+    Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, dictionary, spool));
     groups = cells.size();
     List<List<GroupLabel>> labels = ranking.get();
     List<SizedRow> rows =
@@ -72,10 +73,10 @@ public final class TableFiles {
     }
   }
 
-  private static List<Cell> cut(LargeBitmap set, Spool spool) {
+  private static List<Cell> cut(LargeBitmap set, long dictionary, Spool spool) {
     List<Cell> cells = new ArrayList<>(1);
     for (Bitmap piece : set.pieces().isEmpty() ? List.of(Bitmap.of()) : set.pieces()) {
-      byte[] bytes = BitmapFormat.ROARING.write(piece);
+      byte[] bytes = BitmapFormat.writeCell(piece, dictionary);
       cells.add(new Cell(spool.keep(bytes), bytes.length));
     }
     return cells;

@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.counts;
 
+import dev.permacode.core.DictionaryTag;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.Columns;
@@ -50,6 +51,7 @@ public final class TableGrouping extends GroupedSets {
       BitmapTables tables, GroupKeys keys, Spool spool, long memoryBytes)
       throws IOException, InterruptedException {
     TableGrouping grouping = new TableGrouping(tables.question, keys, spool, memoryBytes);
+    tables.origins().nameTo(grouping.dictionary());
     Parallel.forEach(tables.sections, section -> grouping.read(section, tables.filter, keys));
     keys.checkSpellings();
     return grouping;
@@ -69,7 +71,9 @@ public final class TableGrouping extends GroupedSets {
           CellDealer dealer = new CellDealer(grouping.partitions, spool, reader);
           for (PartialSets.Cell cell : sets.cells()) {
             int group = keys.numberOf(cell.group());
-            dealer.add(group, 0, ByteBuffer.wrap(cell.bitmap()));
+            ByteBuffer bitmap = ByteBuffer.wrap(cell.bitmap());
+            grouping.dictionary().add(DictionaryTag.atEndOf(bitmap), "a worker's share");
+            dealer.add(group, 0, bitmap);
           }
           dealer.dealAll();
           grouping.rows.add(sets.rows());
@@ -101,6 +105,7 @@ public final class TableGrouping extends GroupedSets {
           }
           for (int set = 0; set < setNames.size(); set++) {
             if (sets.isIn(set, row)) {
+              dictionary().add(DictionaryTag.atEndOf(cell), column.source().name());
               dealer.add(groups.groupOf(row), set, cell);
             }
           }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.bitmap.RunningUnion;
+import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -31,8 +32,11 @@ public final class Unions {
 
   private final long bytesAtOnce;
   private final List<BitmapFile> files = new ArrayList<>();
+  private final SoleDictionary dictionary;
 
-  public Unions(long memoryBytes) {
+  /** A file that is a copy of a table's cell is held against {@code dictionary}. */
+  public Unions(long memoryBytes, SoleDictionary dictionary) {
+    this.dictionary = dictionary;
     // A sparse bitmap is twice as large in memory, and the union needs room too.
     bytesAtOnce = memoryBytes / 12;
   }
@@ -102,7 +106,7 @@ public final class Unions {
     return files.stream().map(BitmapFile::folder).collect(Collectors.toSet());
   }
 
-  private static long count(List<BitmapFile> files, long bytesAtOnce) {
+  private long count(List<BitmapFile> files, long bytesAtOnce) {
     if (files.size() == 1) {
       return files.getFirst().count();
     }
@@ -111,18 +115,18 @@ public final class Unions {
     long bytes = 0;
     for (BitmapFile file : files) {
       if (file.bytes() > bytesAtOnce) {
-        file.addInPieces(union);
+        file.addInPieces(union, dictionary);
         continue;
       }
       batch.add(file);
       bytes += LEAST_BYTES + file.bytes();
       if (bytes >= bytesAtOnce) {
-        union.add(batch.parallelStream().map(BitmapFile::read).toList());
+        union.add(batch.parallelStream().map(it -> it.read(dictionary)).toList());
         batch.clear();
         bytes = 0;
       }
     }
-    union.add(batch.parallelStream().map(BitmapFile::read).toList());
+    union.add(batch.parallelStream().map(it -> it.read(dictionary)).toList());
     return union.count();
   }
 }

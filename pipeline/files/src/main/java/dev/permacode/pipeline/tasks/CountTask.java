@@ -7,6 +7,7 @@ import dev.permacode.formats.bitmap.LargeBitmap;
 import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
+import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.pipeline.counts.BitmapTables;
 import dev.permacode.pipeline.counts.FutileQuestions;
 import dev.permacode.pipeline.counts.GroupKeys;
@@ -107,7 +108,8 @@ public final class CountTask {
   private static @Nullable Unions find(
       Selection selection, Merging merging, Groupings groupings, long memoryBytes)
       throws IOException, InterruptedException {
-    Unions unions = new Unions(memoryBytes);
+    SoleDictionary dictionary = new SoleDictionary();
+    Unions unions = new Unions(memoryBytes, dictionary);
     Origins origins = new Origins("codes");
     for (Selection portion : Portions.of(selection, memoryBytes / MEMORY_FOR_EACH_FILE)) {
       Inputs inputs = Inputs.ofCodes(portion);
@@ -120,6 +122,7 @@ public final class CountTask {
       unions.add(files.stream().map(InputFile::source).toList());
     }
     var _ = origins.merge(merging.assumeSame());
+    origins.nameTo(dictionary);
     Respellings.checkNoneMissed(selection, merging.synonyms());
     return unions;
   }

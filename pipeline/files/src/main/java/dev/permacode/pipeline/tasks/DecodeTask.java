@@ -161,10 +161,9 @@ public record DecodeTask(
     GroupKeys oneGroup = new GroupKeys(List.of(), List.of(), options, merging);
     LargeBitmap audience;
     try (Spool spool = means.newSpool()) {
-      audience =
-          TableGrouping.read(tables, oneGroup, spool, means.memoryBytes())
-              .build(set -> set)
-              .getOrDefault(0, LargeBitmap.EMPTY);
+      TableGrouping sets = TableGrouping.read(tables, oneGroup, spool, means.memoryBytes());
+      Decoding.checkDictionary(snapshot, sets.dictionary().tag(), "the tables");
+      audience = sets.build(set -> set).getOrDefault(0, LargeBitmap.EMPTY);
     }
     audience.pieces().forEach(piece -> Decoding.checkWithin(snapshot, piece, "the tables"));
     // A retry is a run that asks the same of the same files.

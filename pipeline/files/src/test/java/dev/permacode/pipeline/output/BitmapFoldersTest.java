@@ -8,6 +8,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.counts.Unions;
@@ -220,7 +221,7 @@ final class BitmapFoldersTest {
   }
 
   private List<Long> countByName(Synonyms synonyms) throws Exception {
-    Unions unions = new Unions(64 << 20);
+    Unions unions = new Unions(64 << 20, new SoleDictionary());
     unions.add(Inputs.ofCodes(select("days")).files().stream().map(InputFile::source).toList());
     return unions.countByName(synonyms).stream().map(Unions.Named::count).toList();
   }

@@ -1,5 +1,6 @@
 package dev.permacode.formats.bitmap;
 
+import dev.permacode.core.DictionaryTag;
 import dev.permacode.core.PermacodeException;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class Bitmap {
   char[] data;
 
   boolean hasRuns;
+
+  long dictionary = DictionaryTag.NONE;
 
   Bitmap(int expectedLength) {
     data = new char[expectedLength];
@@ -173,6 +176,11 @@ public final class Bitmap {
       count += counts[i];
     }
     return count;
+  }
+
+  /** The {@link DictionaryTag} that it was read with. Of a file's pieces, the last has it. */
+  public long dictionary() {
+    return dictionary;
   }
 
   public boolean isEmpty() {

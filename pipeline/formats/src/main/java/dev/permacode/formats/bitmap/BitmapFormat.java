@@ -3,6 +3,7 @@ package dev.permacode.formats.bitmap;
 import static dev.permacode.formats.bitmap.Buckets.require;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.permacode.core.DictionaryTag;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,12 +65,20 @@ public enum BitmapFormat {
 
   public byte[] write(Bitmap members) {
     Bitmap bitmap = members.withoutRuns();
-    ByteBuffer out =
+    return bytesOf(
         switch (this) {
           case ROARING -> writePortable(bitmap);
           case DORIS, STARROCKS -> writeDoris(bitmap);
           case CLICKHOUSE -> writeClickHouse(bitmap);
-        };
+        });
+  }
+
+  /** A table's cell: portable Roaring, and then the {@link DictionaryTag}. */
+  public static byte[] writeCell(Bitmap members, long dictionary) {
+    return bytesOf(DictionaryTag.put(writePortable(members.withoutRuns()), dictionary));
+  }
+
+  private static byte[] bytesOf(ByteBuffer out) {
     byte[] bytes = new byte[out.position()];
     out.get(0, bytes);
     return bytes;
@@ -108,7 +117,8 @@ public enum BitmapFormat {
   }
 
   private static ByteBuffer room(int bodyBytes) {
-    return ByteBuffer.allocate(MOST_HEADER_BYTES + bodyBytes).order(LITTLE_ENDIAN);
+    return ByteBuffer.allocate(MOST_HEADER_BYTES + bodyBytes + DictionaryTag.BYTES)
+        .order(LITTLE_ENDIAN);
   }
 
   private static ByteBuffer putVarint(ByteBuffer out, int value) {
@@ -180,7 +190,11 @@ public enum BitmapFormat {
       Pieces pieces = new Pieces(pieceLength, taker);
       pieces.open().reserve(0, (int) Math.min(pieceLength, in.remaining() / Character.BYTES));
       Bitmap last = read(in, pieces);
-      require(in.remaining() == 0);
+      if (in.remaining() > 0) {
+        require(in.remaining() == DictionaryTag.BYTES);
+        last.dictionary = DictionaryTag.atEndOf(in.take(DictionaryTag.BYTES));
+        require(last.dictionary != DictionaryTag.NONE);
+      }
       return last;
     }
 

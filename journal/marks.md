@@ -170,3 +170,24 @@ pyarrow gives a joined table the first part's metadata, and pandas keeps `attrs`
 
 That leaves pyarrow's codes with no values and no seal that fits. `ours[1:]` and `concat_tables([ours, theirs])[-1:]` can be equal in every byte, so both are refused until the user vouches.
 A seal in the command's footers would serve only an output of one file: a folder is read under its first footer, which is written before the other files' codes are known.
+
+## A copied mark passes nothing
+
+The command and Spark took a footer's mark for the whole of any file, so a device's code in a file that pyarrow had joined decoded to a user. A sound join has the same bytes. Both are now refused, as Python refuses them.
+That needs a way to tell our own file from a copy:
+
+| Option | Outcome |
+|---|---|
+| `created_by` | The first plan. It tells only for `--codes-only`: other outputs keep their input's, for readers that know its quirks. A copy of an output of pyarrow's input has the same one. |
+| Python's seal in every output | It adds a SHA-256 of every code to the hourly load, and a read of the column to each check. |
+| A digest of the chunks' sizes, under the footer's own key | The key is copied too, and sizes of small chunks can agree by chance. |
+| **A seal in each chunk's own metadata** | Chosen. It costs about 30 bytes a chunk and no read. It stays with a chunk that is copied whole, as our own outputs do, and is lost when the cells are written anew. It is a checksum of the mark, so chunks that are appended from another file don't fit. |
+
+Files of earlier releases have no seal, and Spark reads no manifests. They are known by how they describe a chunk: exactly `RLE, PLAIN`, with no `encoding_stats`. pyarrow writes those even with no dictionary.
+What `mark` wrote in those releases has another program's chunks, and so counts as a copy away from its manifest.
+
+`bitmap` can't check values, and could have treated a copied mark as none. Then two days' copies from two dictionaries would have become unmarked bitmaps, and merged in silence, where 0.6.0 refused them. So it refuses, and names `mark`.
+
+An output's manifest used to vouch for every marked column that it kept, which would have made a copied mark good again. It now leaves those out.
+
+Spark's `decode` gives its lookup the value with the code, as a struct. A blank value passes under a sound mark, where an outer join may have made it, but not under a copy, where it is how pyarrow fills in a part that had only codes.

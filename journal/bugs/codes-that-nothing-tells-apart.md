@@ -9,12 +9,9 @@
 | The wrong codes | The sound twin | The test that is expected to fail |
 |---|---|---|
 | In a pipe, or text away from its manifest | `load --out -` piped into `decode` | `SameBytesTest.anotherDictionarysCodesAreRefusedAwayFromTheirManifest` |
-| Joined to ours by pyarrow, and written as one file | Two of our files joined so | `SameBytesTest.soAreThoseThatAProgramHasPutUnderOurMark` |
 | Copied with ours by a Spark that runs none of our code | Its copy of ours alone | `VerifiedChecks.aMixtureThatPlainSparkHasCopiedIsRefused` |
 | In Python, under our mark and seal, and equal to the sealed codes in every row | The table that the call gave | `PythonPackageTest.anotherDictionarysCodesAreRefusedEvenIfTheyEqualOurs` |
 
-A file's count of rows beside its mark would show a join, but not a join that is then filtered, and would refuse every sound compaction. It was not built.
+A file that pyarrow has joined is now refused with its sound twin, since [its mark is a copy](../marks.md#a-copied-mark-passes-nothing). The tests are `CopiedMarksTest` and `FooterChecks.aCopiedMarkPassesOnlyCodesThatHaveTheirValuesBesideThem`.
 
-**Values beside the codes do tell,** where a file has them. Python's `decode`, `permacode mark` and [the command's `decode`](decode-ignores-the-values-beside-codes.md) check those. `bitmap` has no cluster to ask.
-
-**Open, and not yet tried:** Spark's decode doesn't check them. `VerifiedChecks.soIsOneWhoseValuesTell` is expected to fail.
+**Values beside the codes do tell,** where a file has them. Python's `decode`, `permacode mark` and [the command's `decode`](decode-ignores-the-values-beside-codes.md) check those. So does Spark's `decode` (`VerifiedChecks.soIsOneWhoseValuesTell`).

@@ -14,5 +14,5 @@
 - **Cost:** A task reads each of its footers up to three more times. Behind a shuffle, every executor opens every file. Each task carries 24 bytes a file. A frame must be read again after its files
   are replaced or deleted, even by sound ones.
 - **What stays:** A replacement with the same time and length, for rows that a cache, a broadcast or a shuffle holds at the inspection. Name, time and length are all that Spark keeps of a file that it has read, so a cache of
-  the old file and one of the new are alike. `aReplacementWithTheSameTimeVouchesForNoCachedRows` is expected to fail.
+  the old file and one of the new are alike. `aReplacementWithTheSameTimeVouchesForNoCachedRows` is expected to fail. Rows that have their values beside their codes are refused.
   And a `foreach` may act on later rows of a task before the check at its end fails it.

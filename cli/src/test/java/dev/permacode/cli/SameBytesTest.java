@@ -15,7 +15,6 @@ import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,18 +53,6 @@ final class SameBytesTest extends Workbench {
     expectRefusal(CODES, start("decode", "-", "--out=-").feed(codes).await());
   }
 
-  @Test
-  @EnabledIfEnvironmentVariable(named = "PERMACODE_PYTHON", matches = ".+")
-  void soAreThoseThatAProgramHasPutUnderOurMark(TestCluster cluster) throws Exception {
-    run("load", parquetOf("phone"), "--out=theirs", "--codes-only").succeeded();
-    create(cluster, new Model());
-    run("load", parquetOf("ann"), "--out=ours", "--codes-only").succeeded();
-    appendEachToOurs();
-    assertThat(bytesOf("theirs.parquet")).isEqualTo(bytesOf("ours.parquet"));
-
-    expectRefusal(CODES, run("decode", "theirs.parquet", "--column=id_code", "--out=values"));
-  }
-
   /** Unlike the others, this file does tell. */
   @Test
   void soAreThoseBesideValuesThatTheyDoNotStandFor() throws Exception {
@@ -101,17 +88,6 @@ final class SameBytesTest extends Workbench {
     }
     assertThat(run("decode", write("bad.csv", "id,id_code\nann,x\n"), options).failed(1).err())
         .doesNotContain("--assume-same");
-  }
-
-  @Test
-  @EnabledIfEnvironmentVariable(named = "PERMACODE_PYTHON", matches = ".+")
-  void evenUnderOurMark(TestCluster cluster) throws Exception {
-    run("load", parquetOf("phone"), "--out=theirs").succeeded();
-    create(cluster, new Model());
-    run("load", parquetOf("ann"), "--out=ours").succeeded();
-    appendEachToOurs();
-    run("decode", "theirs.parquet", "--column=id_code", "--out=wrong").failed(1, "row 2");
-    run("decode", "ours.parquet", "--column=id_code", "--out=right").succeeded();
   }
 
   @ParameterizedTest
@@ -186,16 +162,6 @@ final class SameBytesTest extends Workbench {
     cli.run("count", "a/@all.roaring").failed(1, "@all.roaring");
 
     expectRefusal(DAMAGE, cli.run("count", "away.roaring"));
-  }
-
-  private void appendEachToOurs() throws Exception {
-    String script =
-        """
-        import pyarrow as pa, pyarrow.parquet as pq
-        for second in "ours", "theirs":
-            pq.write_table(pa.concat_tables(map(pq.read_table, ["ours", second])), second + ".parquet")
-        """;
-    cli.launchedBy(System.getenv("PERMACODE_PYTHON")).run("-c", script).succeeded();
   }
 
   private String parquetOf(String... ids) throws Exception {

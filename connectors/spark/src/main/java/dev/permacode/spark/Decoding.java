@@ -6,8 +6,8 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.IdMatch;
 import dev.permacode.spark.plan.Addition;
-import dev.permacode.spark.plan.InspectedFiles;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
@@ -18,45 +18,70 @@ import org.apache.hadoop.io.Text;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a column of codes.
  *
  * @param assumeSame whether the user has vouched for all of the session's codes
  */
-record Decoding(Target target, Mark mark, String column, boolean assumeSame, boolean isBinary)
+record Decoding(
+    Target target, Mark mark, String column, boolean assumeSame, boolean isBinary, Beside beside)
     implements Addition {
   private static final int WINDOW_ROWS = 1 << 13;
+
+  /** What the codes are held against. */
+  enum Beside {
+    NOTHING,
+    /** The values in their rows, where those are not blank. */
+    SOME_VALUES,
+    /** A value in each row, since their mark is a copy and proves nothing. */
+    EVERY_VALUE
+  }
 
   @Override
   public DataType type() {
     return isBinary ? DataTypes.BinaryType : DataTypes.StringType;
   }
 
+  Decoding with(Beside other) {
+    return new Decoding(target, mark, column, assumeSame, isBinary, other);
+  }
+
   @Override
-  public List<InspectedFiles> inspect(Provenance cells) {
+  public Inspection inspect(Provenance cells) {
     Evidence evidence = Evidence.of(cells);
-    if (assumeSame && !evidence.caveats().isEmpty()) {
+    if (assumeSame && !evidence.doubts().isEmpty()) {
       evidence.addShown(cells);
     }
     evidence.checkMixesWith(mark, target.name());
-    if (!assumeSame && !evidence.caveats().isEmpty()) {
-      throw PermacodeException.invalid(
-          ("The codes in column '%1$s' are not verified, since %2$s. If you know that they are"
-                  + " those of '%3$s', decode snapshot.vouch(frame, \"%1$s\") instead.")
-              .formatted(column, evidence.caveats().get(0), target.name()));
+    List<String> doubts = beside == Beside.NOTHING ? evidence.doubts() : evidence.caveats();
+    if (!assumeSame && !doubts.isEmpty()) {
+      throw unverified(doubts.get(0));
     }
-    return evidence.files();
+    boolean restsOnValues = beside != Beside.NOTHING && !evidence.copies().isEmpty();
+    return new Inspection(restsOnValues ? with(Beside.EVERY_VALUE) : this, evidence.files());
+  }
+
+  private PermacodeException unverified(String reason) {
+    return PermacodeException.invalid(
+        ("The codes in column '%1$s' are not verified, since %2$s. If you know that they are"
+                + " those of '%3$s', decode snapshot.vouch(frame, \"%1$s\") instead.")
+            .formatted(column, reason, target.name()));
   }
 
   @Override
   public Worker start(int partition) {
     Snapshot snapshot = target.snapshotForTask(mark);
     Decoder decoder = snapshot.decoder();
-    return window -> cellsOf(decoder.decode(nextCodes(window, snapshot, partition)), partition);
+    return window -> {
+      Codes codes = nextCodes(window, beside != Beside.NOTHING, snapshot, partition);
+      Strings given = beside == Beside.NOTHING ? null : window.valuesOfPairs();
+      return cellsOf(decoder.decode(codes), given, partition);
+    };
   }
 
-  private Cells cellsOf(Iterator<Decoder.Part> parts, int partition) {
+  private Cells cellsOf(Iterator<Decoder.Part> parts, @Nullable Strings given, int partition) {
     return new Cells() {
       private Strings values = parts.next().values();
       private int rowsBefore;
@@ -71,6 +96,10 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame, boo
         if (values.isNull(index)) {
           into.setNullAt(0);
         } else {
+          if (given != null && !agree(given, row, values, index)) {
+            throw unverified(
+                "one in partition %d is not the code of the value beside it".formatted(partition));
+          }
           if (!isBinary) {
             requireText(values, index, partition);
           }
@@ -78,6 +107,11 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame, boo
         }
       }
     };
+  }
+
+  private boolean agree(Strings given, int row, Strings decoded, int index) {
+    return (given.length(row) == 0 && beside == Beside.SOME_VALUES)
+        || IdMatch.byAnyKind(given, row, decoded, index);
   }
 
   /** Spark replaces any other bytes in a string, and so makes one value of several. */
@@ -92,10 +126,10 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame, boo
   }
 
   /** Moves the window on. It fails on a code that is not in use in the version. */
-  static Codes nextCodes(Window window, Snapshot snapshot, int partition) {
+  static Codes nextCodes(Window window, boolean isOfPairs, Snapshot snapshot, int partition) {
     window.advance(WINDOW_ROWS);
     LongBuffer cells = LongBuffer.allocate(window.count());
-    window.forEachLong(code -> cells.put(checked(code)), () -> cells.put(Codes.NONE));
+    window.forEachLong(isOfPairs, code -> cells.put(checked(code)), () -> cells.put(Codes.NONE));
     Codes codes = new Codes(cells.array());
     snapshot.checkCodes(codes, row -> Encoding.place(partition));
     return codes;

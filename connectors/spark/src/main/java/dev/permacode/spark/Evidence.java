@@ -11,16 +11,19 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What is known of whose codes a column holds. They are <i>verified</i> if there is no caveat.
+ * What is known of whose codes a column holds. They are <i>verified</i> if there are no {@link
+ * #doubts}.
  *
  * @param marks each with what has it. Codes of these are among the cells, or may be.
  * @param caveats why other codes may be among them too. Each can follow "since".
+ * @param copies caveats that the values beside the codes can settle: marks that are copies
  * @param files those that it is from. It holds only while they stay as they are.
  */
-record Evidence(Map<Mark, String> marks, List<String> caveats, List<InspectedFiles> files)
+record Evidence(
+    Map<Mark, String> marks, List<String> caveats, List<String> copies, List<InspectedFiles> files)
     implements Serializable {
   Evidence() {
-    this(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+    this(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   }
 
   /** Of the lookups and the breaks alone, so that it runs no job. */
@@ -47,6 +50,16 @@ record Evidence(Map<Mark, String> marks, List<String> caveats, List<InspectedFil
     if (caveats.isEmpty()) {
       caveats.addAll(other.caveats);
     }
+    if (copies.isEmpty()) {
+      copies.addAll(other.copies);
+    }
+  }
+
+  /** A new list of the caveats and the copies. */
+  List<String> doubts() {
+    List<String> all = new ArrayList<>(caveats);
+    all.addAll(copies);
+    return all;
   }
 
   /** Refuses codes that are known not to be a version's. Marks too far apart become a caveat. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
+import dev.permacode.core.MarkSeals;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.InspectedFiles;
 import dev.permacode.spark.plan.InspectedFiles.Stamp;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -98,7 +100,7 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
             FileSystem system = path.getFileSystem(hadoop.value());
             FileStatus status = system.getFileStatus(path);
             stamps.add(Stamp.of(system, path, status));
-            Optional<String> caveat = caveatOf(file, status, logs, own.marks());
+            Optional<String> caveat = caveatOf(file, status, logs, own);
             // Asked again, since the mark may be that of a file which came just now.
             long written = system.getFileStatus(path).getModificationTime();
             if (InspectedFiles.ownTimes(file.writtenMillis()).noneMatch(time -> time == written)) {
@@ -120,10 +122,12 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
     return new Found(all, stamps);
   }
 
-  /** Nothing, if the file's marks vouch for all of its codes. It adds them to {@code found}. */
+  /**
+   * Nothing, if the file's marks vouch for all of its codes. It adds them to {@code found}, and
+   * says there if they are copies.
+   */
   private Optional<String> caveatOf(
-      Listed listed, FileStatus status, TableLogs logs, Map<Mark, String> found)
-      throws IOException {
+      Listed listed, FileStatus status, TableLogs logs, Evidence found) throws IOException {
     Path file = new Path(listed.path());
     try (ParquetFileReader reader =
         ParquetFileReader.open(
@@ -132,7 +136,9 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
       Comparator<String> names = orderOfNames(reader.getFooter());
       Map<String, String> footer = new TreeMap<>(names);
       footer.putAll(reader.getFileMetaData().getKeyValueMetaData());
-      List<Mark> marks = marksIn(footer, name -> names.compare(name, column) == 0);
+      Predicate<String> isColumn = name -> names.compare(name, column) == 0;
+      Map<String, String> arrows = arrowsMetadata(footer.get(ARROW_SCHEMA_KEY), isColumn);
+      List<Mark> marks = marksIn(footer, arrows, isColumn);
       if (marks.isEmpty()) {
         return HighestCode.hasOnlyNulls(reader, column)
             ? Optional.empty()
@@ -141,12 +147,12 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
       Optional<Path> log =
           footer.containsKey(MarkKeys.inTable(column)) ? Optional.empty() : logs.above(file);
       if (log.isPresent()) {
-        found.put(Mark.ofNoCode(marks.get(0).dictionary()), listed.path());
+        found.marks().put(Mark.ofNoCode(marks.get(0).dictionary()), listed.path());
         return Optional.of(
             "%s is of a table that gives one mark to all of its files (see %s)"
                 .formatted(file, log.get()));
       }
-      marks.forEach(mark -> found.put(mark, listed.path()));
+      marks.forEach(mark -> found.marks().put(mark, listed.path()));
       Mark latest = Mark.latest(marks).orElseThrow();
       long size = latest.vouchesUpTo();
       boolean readsCodes = checksCodes && !holdsSets(reader);
@@ -156,6 +162,16 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
               && latest.equals(Mark.ofNoCode(latest.dictionary()))
               && !HighestCode.hasOnlyNulls(reader, column);
       if (highest <= size && !isDisowned) {
+        String mark = footer.get(MarkKeys.inTable(column));
+        List<String> seals =
+            Stream.of(footer.get(MarkSeals.inTable(column)), arrows.get(MarkSeals.KEY))
+                .filter(Objects::nonNull)
+                .toList();
+        if (!MarkSeals.isSparksOwn(reader.getFileMetaData().getCreatedBy(), mark)
+            && !FileSeals.areOnChunks(file.getFileSystem(hadoop.value()), status, isColumn, mark)
+            && (holdsSets(reader) || !FileSeals.fitCodes(seals, reader, isColumn))) {
+          found.copies().add("another program has copied the mark of " + file);
+        }
         return Optional.empty();
       }
       return Optional.of(
@@ -175,9 +191,9 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
                     && field.asPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY);
   }
 
-  private List<Mark> marksIn(Map<String, String> footer, Predicate<String> isColumn)
+  private List<Mark> marksIn(
+      Map<String, String> footer, Map<String, String> arrows, Predicate<String> isColumn)
       throws IOException {
-    Map<String, String> arrows = arrowsMetadata(footer.get(ARROW_SCHEMA_KEY), isColumn);
     Map<String, String> sparks =
         sparksMetadata(footer.getOrDefault(SPARK_SCHEMA_KEY, "{}"), isColumn);
     return MarkKeys.findAll(

@@ -2,6 +2,7 @@ package dev.permacode.spark;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -56,6 +57,15 @@ final class HighestCode {
 
   private static long read(ParquetFileReader file, int rowGroup, ColumnChunkMetaData chunk)
       throws IOException {
+    long[] highest = {0};
+    forEachCode(file, rowGroup, chunk, code -> highest[0] = Math.max(highest[0], code));
+    return highest[0];
+  }
+
+  /** In order, with 0 for a null. */
+  static void forEachCode(
+      ParquetFileReader file, int rowGroup, ColumnChunkMetaData chunk, LongConsumer taker)
+      throws IOException {
     MessageType schema = file.getFileMetaData().getSchema();
     ColumnDescriptor column = schema.getColumnDescription(chunk.getPath().toArray());
     file.setRequestedSchema(new MessageType(schema.getName(), column.getPrimitiveType()));
@@ -64,13 +74,13 @@ final class HighestCode {
         new ColumnReaderImpl(
             column, pages.getPageReader(column), new PrimitiveConverter() {}, null);
     boolean isNarrow = column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.INT32;
-    long highest = 0;
     for (long left = chunk.getValueCount(); left > 0; left--) {
       if (cells.getCurrentDefinitionLevel() == column.getMaxDefinitionLevel()) {
-        highest = Math.max(highest, isNarrow ? cells.getInteger() : cells.getLong());
+        taker.accept(isNarrow ? cells.getInteger() : cells.getLong());
+      } else {
+        taker.accept(0);
       }
       cells.consume();
     }
-    return highest;
   }
 }

@@ -65,11 +65,11 @@ final class MergedMarks implements MergedSets.Check {
   }
 
   private static void requireMarks(Evidence files) {
-    if (!files.caveats().isEmpty()) {
+    if (!files.doubts().isEmpty()) {
       throw PermacodeException.invalid(
           ("These sets may be of several dictionaries or histories, since %s. If you know that they"
                   + " are of one, set spark.permacode.assumeSame.")
-              .formatted(files.caveats().get(0)));
+              .formatted(files.doubts().get(0)));
     }
   }
 }

@@ -9,6 +9,8 @@ import dev.permacode.spark.plan.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -20,6 +22,7 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.NumericType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
@@ -153,6 +156,32 @@ record Source(
   Dataset<Row> add(Addition addition) {
     WrittenMarks.join(frame.sparkSession());
     return DataFrames.add(frame, cells(), addition, column + suffix);
+  }
+
+  /** The same, for an addition that reads these values with the codes. */
+  Dataset<Row> add(Addition addition, Expression values) {
+    WrittenMarks.join(frame.sparkSession());
+    return DataFrames.add(frame, DataFrames.pair(cells(), values), addition, column + suffix);
+  }
+
+  /** For {@code C_code}, the frame's one column {@code C} as text or bytes, if it can hold ids. */
+  Optional<Expression> valuesBeside() {
+    StructField[] fields = frame.schema().fields();
+    int[] found =
+        IntStream.range(0, fields.length)
+            .filter(at -> column.equalsIgnoreCase(fields[at].name() + "_code"))
+            .toArray();
+    if (found.length != 1) {
+      return Optional.empty();
+    }
+    Expression values = DataFrames.column(frame, found[0]);
+    DataType type = values.dataType();
+    if (type instanceof StringType || type instanceof BinaryType) {
+      return Optional.of(values);
+    }
+    return type instanceof NumericType
+        ? Optional.of(DataFrames.cast(values, DataTypes.StringType))
+        : Optional.empty();
   }
 
   /** The same, with the new column in the place of the one that is read. */

@@ -4,9 +4,11 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.spark.Decoding.Beside;
 import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Lookup;
+import dev.permacode.spark.plan.Provenance;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -61,7 +63,8 @@ public final class SparkSnapshot {
 
   /**
    * Adds the column {@code C_value}. A code that is not in this version fails the job. So does a
-   * column that is not verified to be of this dictionary and history: see {@link #vouch}.
+   * column that is not verified to be of this dictionary and history, or a code in {@code C_code}
+   * that is not that of the value in {@code C}: see {@link #vouch}.
    */
   public Dataset<Row> decode(Dataset<Row> frame, String column) {
     return decode(frame, column, false);
@@ -69,8 +72,17 @@ public final class SparkSnapshot {
 
   private Dataset<Row> decode(Dataset<Row> frame, String column, boolean isBinary) {
     boolean assumeSame = Target.assumesSame(frame.sparkSession());
-    return codes(frame, column, "_value")
-        .add(new Decoding(target, snapshot.mark(), column, assumeSame, isBinary));
+    Source codes = codes(frame, column, "_value");
+    Decoding decoding =
+        new Decoding(target, snapshot.mark(), column, assumeSame, isBinary, Beside.NOTHING);
+    Provenance from = codes.provenance();
+    // A vouch is a lookup too, so it is the way past values that disagree.
+    boolean isOfLookups = from.scans().isEmpty() && from.breaks().isEmpty();
+    return codes
+        .valuesBeside()
+        .filter(values -> !assumeSame && !isOfLookups)
+        .map(values -> codes.add(decoding.with(Beside.SOME_VALUES), values))
+        .orElseGet(() -> codes.add(decoding));
   }
 
   /**
@@ -100,7 +112,8 @@ public final class SparkSnapshot {
   Expression decoding(Expression codes, boolean isBinary) {
     boolean assumeSame = Target.assumesSame(SparkSession.active());
     return overCodes(
-        codes, new Decoding(target, snapshot.mark(), nameOf(codes), assumeSame, isBinary));
+        codes,
+        new Decoding(target, snapshot.mark(), nameOf(codes), assumeSame, isBinary, Beside.NOTHING));
   }
 
   Expression vouching(Expression codes) {

@@ -56,13 +56,13 @@ final class WrittenMarks implements WrittenColumns.Correction {
       return column.metadata();
     }
     Evidence evidence = Evidence.of(cells);
-    if (!evidence.caveats().isEmpty() || evidence.marks().isEmpty()) {
+    if (!evidence.doubts().isEmpty() || evidence.marks().isEmpty()) {
       evidence.addShown(cells);
     }
     if (evidence.marks().isEmpty()) {
       return column.metadata();
     }
-    List<String> caveats = new ArrayList<>(evidence.caveats());
+    List<String> caveats = evidence.doubts();
     if (Target.assumesSame(SparkSession.active())) {
       caveats.clear();
     }
@@ -89,7 +89,7 @@ final class WrittenMarks implements WrittenColumns.Correction {
       return Optional.empty();
     }
     Evidence evidence = Evidence.of(sets);
-    List<String> caveats = new ArrayList<>(assumesSame ? List.of() : evidence.caveats());
+    List<String> caveats = new ArrayList<>(assumesSame ? List.of() : evidence.doubts());
     return evidence.marks().isEmpty()
         ? Optional.empty()
         : merged(evidence.marks(), caveats).filter(mark -> caveats.isEmpty());

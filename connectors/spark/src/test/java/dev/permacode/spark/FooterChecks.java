@@ -136,6 +136,21 @@ class FooterChecks extends MarkChecks {
   }
 
   @Test
+  void aCopiedMarkPassesOnlyCodesThatHaveTheirValuesBesideThem() throws Exception {
+    Map<String, String> notes =
+        Map.of(MarkKeys.inTable("id_code"), markOf(ours), "permacode.seal.id_code", "00:");
+    Dataset<Row> copy = spark.read().parquet(unsealedFileOf(notes, 1));
+
+    assertUnverified(copy, "has copied the mark");
+    assertUnverified(copied(copy), "vouches for no code");
+    assertUnverified(copy.selectExpr("*", "'phone' AS id"), "value beside it");
+    assertUnverified(copy.selectExpr("*", "string(null) AS id"), "value beside it");
+    assertThat(decoded(copy.selectExpr("*", "'ann' AS id"))).containsExactly("ann");
+    assertThat(decoded(vouched(copy.selectExpr("*", "'phone' AS id")))).containsExactly("ann");
+    assertThat(decoded(copied(ours).selectExpr("*", "string(null) AS id"))).containsExactly("ann");
+  }
+
+  @Test
   void oneFileWithNoMarkIsARefusalUnlessItHasNoCodes() {
     Dataset<Row> bare = spark.range(1, 2).toDF("id_code");
     Dataset<Row> nulls = bare.selectExpr("nullif(id_code, 1) AS id_code");

@@ -3,8 +3,11 @@ package dev.permacode.spark;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Mark;
+import dev.permacode.core.Sha256;
 import dev.permacode.core.strings.Strings;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -58,8 +61,15 @@ abstract class MarkChecks extends Checks {
     return spark.read().schema(schema).parquet(fileOf(Map.of(SPARK_SCHEMA, schema.json()), code));
   }
 
-  /** The path of a new file with these notes in its footer. */
+  /** The path of a new file with these notes in its footer, and Python's seal of its code. */
   String fileOf(Map<String, String> notes, long code) throws Exception {
+    byte[] codes = ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(code)).array();
+    Map<String, String> sealed = new HashMap<>(notes);
+    sealed.put("permacode.seal.id_code", Sha256.hexOf(codes).substring(0, 32) + ":");
+    return unsealedFileOf(sealed, code);
+  }
+
+  String unsealedFileOf(Map<String, String> notes, long code) throws Exception {
     MessageType type = MessageTypeParser.parseMessageType("message m { optional int64 id_code; }");
     String file = folder.resolve(UUID.randomUUID() + ".parquet").toString();
     try (ParquetWriter<Group> writer =

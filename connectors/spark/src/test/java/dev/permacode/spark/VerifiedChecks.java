@@ -256,9 +256,7 @@ class VerifiedChecks extends MarkChecks {
   void soIsOneWhoseValuesTell() throws Exception {
     Dataset<Row> beside = mixtureCopiedBy(newlyBegun()).withColumn("id", lit("phone"));
 
-    KnownIssue.expectFailure(
-        "codes-that-nothing-tells-apart",
-        () -> assertThatThrownBy(snapshot.decode(beside, "id_code")::collectAsList));
+    assertUnverified(beside, "value beside it");
   }
 
   private Dataset<Row> mixtureCopiedBy(SparkSession other) {

@@ -106,6 +106,11 @@ public final class Partition implements Input {
   }
 
   @Override
+  public Map<String, List<String>> copiedMarks() {
+    return rows.copiedMarks();
+  }
+
+  @Override
   public long fingerprintOfColumn() {
     return source.fingerprint();
   }

@@ -24,6 +24,14 @@ public interface TableFile {
     return Map.of();
   }
 
+  /**
+   * The columns whose {@link #marks} another program has copied, each with any seals that Python
+   * made of its codes. See {@link dev.permacode.core.MarkSeals}.
+   */
+  default Map<String, List<String>> copiedMarks() {
+    return Map.of();
+  }
+
   /** How many sections there are, numbered from 0 in row order. There may be none. */
   int sections();
 

@@ -18,11 +18,16 @@ public interface Addition extends Serializable {
   }
 
   /**
-   * On the driver, before any task starts. It may refuse the column, and returns the files that it
-   * went by.
+   * What an inspection has settled.
+   *
+   * @param addition the one that tasks are to run
+   * @param files those that it went by
    */
-  default List<InspectedFiles> inspect(Provenance column) {
-    return List.of();
+  record Inspection(Addition addition, List<InspectedFiles> files) {}
+
+  /** On the driver, before any task starts. It may refuse the column. */
+  default Inspection inspect(Provenance column) {
+    return new Inspection(this, List.of());
   }
 
   Worker start(int partition);

@@ -4,17 +4,20 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 import static org.apache.spark.sql.functions.stack;
 
+import java.util.List;
 import java.util.UUID;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
 import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.StringTrimRight;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import scala.Option;
 
@@ -75,6 +78,18 @@ public final class DataFrames {
   /** The frame's column at a position, whatever its name. */
   public static Expression column(Dataset<Row> frame, int position) {
     return Catalyst.output(plan(frame)).get(position);
+  }
+
+  /** Codes with the values beside them, for an addition that calls {@link Window#valuesOfPairs}. */
+  public static Expression pair(Expression codes, Expression values) {
+    return Catalyst.make(
+        CreateNamedStruct.class,
+        Catalyst.seq(
+            List.of(
+                Literal.create("code", DataTypes.StringType),
+                codes,
+                Literal.create("value", DataTypes.StringType),
+                values)));
   }
 
   /** A frame of the column at a position alone. */

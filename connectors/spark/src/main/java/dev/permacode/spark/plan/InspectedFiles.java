@@ -65,7 +65,7 @@ public final class InspectedFiles implements Serializable {
   }
 
   /** It is empty if the file does not end as Parquet does. */
-  private static byte[] footerOf(FileSystem files, FileStatus file) throws IOException {
+  public static byte[] footerOf(FileSystem files, FileStatus file) throws IOException {
     long end = file.getLen() - BYTES_AFTER_FOOTER;
     if (end < 0) {
       return new byte[0];

@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import java.util.List;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Stack;
@@ -53,6 +54,13 @@ public final class Lookup extends Expression implements CaseClass, Unevaluable {
 
   Expression child() {
     return child;
+  }
+
+  /** The cells whose origin matters: of {@linkplain DataFrames#pair a pair}, the codes. */
+  Expression traced() {
+    return child instanceof CreateNamedStruct
+        ? Catalyst.<Expression>list(child, "children").get(1)
+        : child;
   }
 
   @Override

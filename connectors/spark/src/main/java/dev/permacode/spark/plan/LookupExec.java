@@ -29,14 +29,14 @@ public final class LookupExec extends Operator {
     List<Attribute> input = Catalyst.output(child);
     List<Attribute> kept = columns.subList(0, columns.size() - 1);
     LogicalPlan planned = logicalLink().get();
-    Expression cells = Lookup.in(planned).orElseThrow().child();
+    Expression cells = Lookup.in(planned).orElseThrow().traced();
     // Broadcasts are read here, and never again, so the inspection must come after.
     Rows rows = new Rows(child, input, lookup.child());
-    List<InspectedFiles> files =
+    Addition.Inspection inspected =
         lookup.addition().inspect(new Tracer().ofInput(planned, cells, child));
     return rows.append(
         kept.stream().mapToInt(each -> Catalyst.indexOf(input, each)),
-        Watched.over(rows.batches().rdd(), lookup.addition(), files));
+        Watched.over(rows.batches().rdd(), inspected.addition(), inspected.files()));
   }
 
   @Override

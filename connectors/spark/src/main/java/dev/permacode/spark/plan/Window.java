@@ -78,32 +78,46 @@ public final class Window {
     return sum[0];
   }
 
-  /** Passes on each number of a column of longs, and says where it has a null. */
-  public void forEachLong(LongConsumer number, Runnable none) {
+  /**
+   * Passes on each number of a column of longs, or each code of one of {@linkplain DataFrames#pair
+   * pairs}, and says where it has a null.
+   */
+  public void forEachLong(boolean isOfPairs, LongConsumer number, Runnable none) {
     forEachRow(
-        row -> {
-          if (row.isNullAt(column)) {
-            none.run();
-          } else {
-            number.accept(row.getLong(column));
-          }
-        });
+        isOfPairs
+            ? row -> passLong(row.getStruct(column, 2), 0, number, none)
+            : row -> passLong(row, column, number, none));
+  }
+
+  /** Valid until the next call. */
+  public Strings valuesOfPairs() {
+    values.clear();
+    forEachRow(row -> addValue(row.getStruct(column, 2), 1));
+    return values;
+  }
+
+  private static void passLong(UnsafeRow row, int field, LongConsumer number, Runnable none) {
+    if (row.isNullAt(field)) {
+      none.run();
+    } else {
+      number.accept(row.getLong(field));
+    }
   }
 
   /** The values of a column of strings or bytes. Valid until the next call. */
   public Strings values() {
     values.clear();
-    forEachRow(this::addValue);
+    forEachRow(row -> addValue(row, column));
     return values;
   }
 
   /** A row holds a string as its offset and its length, in one word, and then its bytes. */
-  private void addValue(UnsafeRow row) {
-    if (row.isNullAt(column)) {
+  private void addValue(UnsafeRow row, int field) {
+    if (row.isNullAt(field)) {
       values.addNull();
       return;
     }
-    long offsetAndLength = row.getLong(column);
+    long offsetAndLength = row.getLong(field);
     int length = (int) offsetAndLength;
     int start = values.append(length);
     Platform.copyMemory(

@@ -138,7 +138,7 @@ public record Column(InputFile file, Input input) {
         file.name(),
         List.of(file),
         new OutputPlan.NewColumns(List.of(), codes),
-        Provenance.codeColumnsOf(this),
+        CopiedMarks.withoutCopies(this),
         null);
   }
 

@@ -4,8 +4,10 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.NamedMark;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ public final class Origins {
   /** The dictionaries' names, by their identities. */
   private final Map<String, String> names = new HashMap<>();
 
+  private final List<Column> possibleCopies = new ArrayList<>();
   private @Nullable String unknown;
 
   /** For messages, {@code what} is such as "codes". */
@@ -45,6 +48,20 @@ public final class Origins {
         .ifPresent(first -> dictionary.add(first.getKey(), "the mark on " + first.getValue()));
   }
 
+  void addPossibleCopy(Column column) {
+    possibleCopies.add(column);
+  }
+
+  /** Refuses a mark that another program has copied, unless its seal fits. */
+  public void requireSeals(boolean assumeSame) {
+    if (!assumeSame) {
+      possibleCopies.parallelStream()
+          .filter(CopiedMarks::isUnsealed)
+          .findFirst()
+          .ifPresent(CopiedMarks::refuse);
+    }
+  }
+
   boolean hasUnknown() {
     return unknown != null;
   }
@@ -55,6 +72,7 @@ public final class Origins {
       return null;
     }
     Mark all = Mark.mergeAll(holders, gap -> needWord(assumeSame, gap));
+    requireSeals(assumeSame);
     if (unknown != null) {
       needWord(
           assumeSame,

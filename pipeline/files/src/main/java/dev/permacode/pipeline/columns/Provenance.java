@@ -52,6 +52,9 @@ public final class Provenance {
       if (origin != null || mayHaveCells(column)) {
         origins.add(origin, column.source().name());
       }
+      if (origin != null && !column.input().copiedMarks().isEmpty()) {
+        origins.addPossibleCopy(column);
+      }
       for (Mark mark : marksInside(column, column.input().columnName())) {
         if (origin != null && !mark.abridged().equals(origin.mark().abridged())) {
           origins.add(new NamedMark("", mark), "another mark in " + column.source().name());

@@ -50,7 +50,7 @@ public record Table(List<Column> columns, NewColumn kind, Layout layout, Rewrite
     List<String> added = rewrite.newNames();
     Map<String, NamedMark> kept = new TreeMap<>();
     if (layout != Layout.NEW_COLUMN_ONLY) {
-      Provenance.codeColumnsOf(first)
+      CopiedMarks.withoutCopies(first)
           .forEach((name, origin) -> kept.put(rewrite.keptName(name), origin));
     }
     return new OutputPlan.File(

@@ -4,8 +4,7 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.values.Cells;
-import dev.permacode.core.values.Uuids;
+import dev.permacode.core.values.IdMatch;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Columns;
@@ -13,18 +12,17 @@ import dev.permacode.formats.Cursor;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.pipeline.manifest.NamedMark;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Holds {@code C_code} against the column {@code C}, where no manifest vouches for it. Other
- * programs drop or copy marks.
+ * programs drop or copy marks, and an unsealed copy passes only if every code has its value there.
  */
 public final class ValuesBeside {
   private static final String SUFFIX = NewColumn.CODE.nameFor("");
@@ -49,18 +47,28 @@ public final class ValuesBeside {
 
   private void checkFile(Column codes) throws IOException, InterruptedException {
     String name = codes.input().columnName();
-    boolean isVouchedFor = codes.file().listed() != null && Provenance.originOf(codes) != null;
-    if (name == null || !name.endsWith(SUFFIX) || isVouchedFor) {
+    NamedMark origin = Provenance.originOf(codes);
+    if (name == null || (origin != null && CopiedMarks.isListed(codes, name, origin))) {
       return;
     }
+    // A pipe's codes are taken on the word of whoever names the dictionary.
+    boolean needsValues = codes.file().real() != null && CopiedMarks.isUnsealed(codes);
+    if (!(name.endsWith(SUFFIX) && checkValues(codes, name, needsValues)) && needsValues) {
+      CopiedMarks.refuse(codes);
+    }
+  }
+
+  /** Returns whether the file has values beside the codes. */
+  private boolean checkValues(Column codes, String name, boolean inEveryRow)
+      throws IOException, InterruptedException {
     String beside = name.substring(0, name.length() - SUFFIX.length());
     OptionalLong wrongRow;
     try {
-      wrongRow = firstWrongRow(beside, codes);
+      wrongRow = firstWrongRow(beside, codes, inEveryRow);
     } catch (PermacodeException unread) {
       unread.rethrowUnless(PermacodeException.Kind.INVALID);
       if (Columns.isAboutAMissingOne(unread)) {
-        return;
+        return false;
       }
       readAll(codes);
       throw new PermacodeException(
@@ -78,6 +86,7 @@ public final class ValuesBeside {
                       + " Give the options that it was loaded with, such as --encoding. If you know that they are the same, use --assume-same.")
                   .formatted(name, beside, snapshot));
     }
+    return true;
   }
 
   /** A fault of the codes' own is told as that, since no option passes it. */
@@ -90,15 +99,15 @@ public final class ValuesBeside {
   }
 
   /** A load's own {@code --as integer} takes floats, which no other kind reads. */
-  private OptionalLong firstWrongRow(String beside, Column codes)
+  private OptionalLong firstWrongRow(String beside, Column codes, boolean inEveryRow)
       throws IOException, InterruptedException {
     try {
-      return firstWrongRow(open(beside, codes, snapshot.rule().kind()), codes);
+      return firstWrongRow(open(beside, codes, snapshot.rule().kind()), codes, inEveryRow);
     } catch (PermacodeException unread) {
       if (unread.kind() != PermacodeException.Kind.INVALID || Columns.isAboutAMissingOne(unread)) {
         throw unread;
       }
-      return firstWrongRow(open(beside, codes, ValueKind.INTEGER), codes);
+      return firstWrongRow(open(beside, codes, ValueKind.INTEGER), codes, inEveryRow);
     }
   }
 
@@ -108,7 +117,7 @@ public final class ValuesBeside {
         .getFirst();
   }
 
-  private OptionalLong firstWrongRow(Column values, Column codes) {
+  private OptionalLong firstWrongRow(Column values, Column codes, boolean inEveryRow) {
     long rowsBefore = 0;
     long[] given = new long[BATCH_ROWS];
     Strings cells = new Strings();
@@ -121,7 +130,7 @@ public final class ValuesBeside {
             cells.addAll(value.batch(), value.row(), value.row() + 1);
             hasRow = value.advance() && code.advance();
           }
-          int wrong = firstWrong(cells, given);
+          int wrong = firstWrong(cells, given, inEveryRow);
           if (wrong >= 0) {
             return OptionalLong.of(rowsBefore + wrong);
           }
@@ -133,15 +142,18 @@ public final class ValuesBeside {
   }
 
   /**
-   * Or -1. A blank or erased value shows nothing, and decoding refuses a code that is not in use.
+   * Or -1. A blank value passes unless every row needs one. An erased value names nobody, and
+   * decoding refuses a code that is not in use.
    */
-  private int firstWrong(Strings cells, long[] given) {
+  private int firstWrong(Strings cells, long[] given, boolean inEveryRow) {
     long[] found = snapshot.find(cells).array();
     int[] suspects =
         IntStream.range(0, cells.count())
             .filter(
                 row ->
-                    found[row] != given[row] && cells.length(row) > 0 && snapshot.holds(given[row]))
+                    found[row] != given[row]
+                        && (inEveryRow || cells.length(row) > 0)
+                        && snapshot.holds(given[row]))
             .toArray();
     for (int from = 0; from < suspects.length; from += DECODED_AT_ONCE) {
       int[] rows =
@@ -149,20 +161,11 @@ public final class ValuesBeside {
       Strings stored =
           snapshot.decode(new Codes(IntStream.of(rows).mapToLong(row -> given[row]).toArray()));
       for (int i = 0; i < rows.length; i++) {
-        if (!stored.isNull(i)
-            && Collections.disjoint(idsIn(Cells.of(stored, i)), idsIn(Cells.of(cells, rows[i])))) {
+        if (!stored.isNull(i) && !IdMatch.byAnyKind(stored, i, cells, rows[i])) {
           return rows[i];
         }
       }
     }
     return -1;
-  }
-
-  /** By any kind, since the load that gave the code may have had its own {@code --as}. */
-  private static List<String> idsIn(String cell) {
-    return Stream.concat(
-            Stream.of(ValueKind.values()).flatMap(kind -> kind.canonical(cell).stream()),
-            Stream.of(cell).filter(raw -> raw.length() == Uuids.BYTES).map(Uuids::ofRaw))
-        .toList();
   }
 }

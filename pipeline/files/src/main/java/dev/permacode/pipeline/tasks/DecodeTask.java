@@ -158,6 +158,7 @@ public record DecodeTask(
     BitmapTables tables = new BitmapTables(inputs, targets.getFirst().column(), question, merging);
     tables.origins().checkMixesWith(snapshot);
     tables.origins().requireMarks(snapshot, merging.assumeSame());
+    tables.origins().requireSeals(merging.assumeSame());
     GroupKeys oneGroup = new GroupKeys(List.of(), List.of(), options, merging);
     LargeBitmap audience;
     try (Spool spool = means.newSpool()) {

@@ -1,11 +1,15 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.core.MarkKeys;
+import dev.permacode.core.MarkSeals;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 
 /**
@@ -45,12 +49,18 @@ final class FooterMarks {
   }
 
   /**
-   * Replaces every mark that the column had. It adds no schema of Spark's, which would overrule
-   * Spark's settings and outlive its columns.
+   * Replaces every mark that the column had, and seals its chunks. It adds no schema of Spark's,
+   * which would overrule Spark's settings and outlive its columns.
    */
   static void write(FileMetaData metadata, String column, String mark) {
     Map<String, String> stored = StoredSchemas.asMap(metadata.key_value_metadata);
     stored.put(MarkKeys.inTable(column), mark);
+    String seal = MarkSeals.ofChunk(mark);
+    for (ColumnMetaData chunk : chunksOf(metadata, column).toList()) {
+      Map<String, String> notes = StoredSchemas.asMap(chunk.key_value_metadata);
+      notes.put(MarkSeals.KEY, seal);
+      chunk.setKey_value_metadata(StoredSchemas.asList(notes));
+    }
     stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.withMark(text, column, mark));
     SparkSchema spark = SparkSchema.parse(stored.get(SparkSchema.KEY));
     if (spark != null) {
@@ -60,5 +70,49 @@ final class FooterMarks {
       stored.put(SparkSchema.KEY, spark.toString());
     }
     metadata.setKey_value_metadata(StoredSchemas.asList(stored));
+  }
+
+  /** Those of the marked columns whose marks are copies, each with any seals of Python's. */
+  static Map<String, List<String>> copiesAmong(Collection<String> marked, FileMetaData metadata) {
+    Map<String, List<String>> copies = new HashMap<>();
+    for (String column : marked) {
+      Map<String, String> stored = StoredSchemas.asMap(metadata.key_value_metadata);
+      String mark = stored.get(MarkKeys.inTable(column));
+      List<MarkSeals.Chunk> chunks =
+          chunksOf(metadata, column)
+              .filter(FooterMarks::mayHaveCodes)
+              .map(FooterMarks::describe)
+              .toList();
+      if (!MarkSeals.isSparksOwn(metadata.created_by, mark) && !MarkSeals.areSealed(chunks, mark)) {
+        Map<String, String> ofField =
+            ArrowSchema.notesOfFields(stored.getOrDefault(ArrowSchema.KEY, ""))
+                .getOrDefault(column, Map.of());
+        copies.put(
+            column,
+            Stream.of(stored.get(MarkSeals.inTable(column)), ofField.get(MarkSeals.KEY))
+                .filter(Objects::nonNull)
+                .toList());
+      }
+    }
+    return copies;
+  }
+
+  private static Stream<ColumnMetaData> chunksOf(FileMetaData metadata, String column) {
+    List<String> path = List.of(column);
+    return metadata.row_groups.stream()
+        .flatMap(group -> group.columns.stream())
+        .map(chunk -> chunk.meta_data)
+        .filter(chunk -> path.equals(chunk.path_in_schema));
+  }
+
+  private static boolean mayHaveCodes(ColumnMetaData chunk) {
+    return chunk.num_values > (chunk.statistics == null ? 0 : chunk.statistics.null_count);
+  }
+
+  private static MarkSeals.Chunk describe(ColumnMetaData chunk) {
+    return new MarkSeals.Chunk(
+        StoredSchemas.asMap(chunk.key_value_metadata).get(MarkSeals.KEY),
+        chunk.encodings.stream().map(String::valueOf).toList(),
+        chunk.isSetEncoding_stats());
   }
 }

@@ -22,12 +22,14 @@ import org.jspecify.annotations.Nullable;
 class ParquetRows implements TableFile {
   final Source source;
   private final Map<String, List<String>> marks;
+  private final Map<String, List<String>> copiedMarks;
   private final long[] rowsOfSections;
   private final Spare<Footer> footers;
 
   ParquetRows(Source source, Footer footer) {
     this.source = source;
     marks = FooterMarks.read(footer);
+    copiedMarks = FooterMarks.copiesAmong(marks.keySet(), footer.metadata());
     footers = new Spare<>(footer, () -> Footer.read(source));
     rowsOfSections =
         Section.groupsOf(footer.metadata()).stream()
@@ -43,6 +45,11 @@ class ParquetRows implements TableFile {
   @Override
   public final Map<String, List<String>> marks() {
     return marks;
+  }
+
+  @Override
+  public final Map<String, List<String>> copiedMarks() {
+    return copiedMarks;
   }
 
   @Override

@@ -191,3 +191,8 @@ What `mark` wrote in those releases has another program's chunks, and so counts 
 An output's manifest used to vouch for every marked column that it kept, which would have made a copied mark good again. It now leaves those out.
 
 Spark's `decode` gives its lookup the value with the code, as a struct. A blank value passes under a sound mark, where an outer join may have made it, but not under a copy, where it is how pyarrow fills in a part that had only codes.
+
+## Why `Suspects` stays
+
+Deleting Spark's search for codes beyond the tracer's list would save about 150 lines, and let text load out of JSON that also holds codes. But that search is all that refuses
+`coalesce(cast(user_code AS string), 'unknown')`, whose digits [once got codes for good](bugs/spark-loads-codes-as-text.md). The list alone can't: for a load, a broken path looks like any column of ids.

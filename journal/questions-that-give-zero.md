@@ -15,6 +15,9 @@
 
 `%` is not plain, since it is SQL's wildcard. Nor are the empty value, which is what an unset variable gives, and `null` and `@null`, which people copy from SQL and from `--by`'s output.
 
+A tester then found plain tokens that mislead: `mobile=1` among `true` and `false`, `dt=2026-1-5`, and `hour>=09:00`, which took hour 7 by its bytes. So a value must have the type that all of its column's cells have.
+A check of each cell alone would refuse `campaign=mail` wherever one campaign is called `7`. This one does depend on the tables, and `--as C=bytes` lifts it.
+
 ## Forms
 
 `FutileQuestions` looks only at the question, so the same question is never refused on one day and answered on the next. It judges one condition's value by another with the code that judges cells, so `--as` holds there too.

@@ -169,7 +169,7 @@ final class BitmapTablesTest extends Workbench {
     assertThat(count("t", "--where", "campaign<9")).isEqualTo("1\n");
     assertThat(count("t", "--where", "dt<=2026-01-05")).isEqualTo("1\n");
     assertThat(count("t", "--where", "campaign=''")).isEqualTo("2\n");
-    assertThat(count("t", "--where", "campaign<a")).isEqualTo("3\n");
+    assertThat(count("t", "--where", "campaign<a", "--as=bytes")).isEqualTo("3\n");
   }
 
   @Test
@@ -332,5 +332,20 @@ final class BitmapTablesTest extends Workbench {
         .isEqualTo("de\t2\nfr\t1\n");
     assertThat(count("t", "--where=c=de", "--set=a:dt=1", "--set=b:dt>1", "--of=a&b", "--by=c"))
         .isEqualTo("de\t1\n");
+  }
+
+  @Test
+  void aValueOfAnotherTypeThanItsColumnIsRefused() throws Exception {
+    String rows =
+        "on,dt,hour,c,code\ntrue,2026-01-05,7,7,1\nfalse,2026-01-06,10,NULL,2\ntrue,,7,x,3\n";
+    table(write("a.csv", rows), "t", "on", "dt", "hour", "c");
+    for (String refused : List.of("on=1", "on!=0", "dt=20260105", "dt=2026-1-5", "hour>=09:00")) {
+      cli.run("count", "t", "--where", refused).failed(1, "is not one", "=bytes");
+    }
+    cli.run("count", "t", "--where=c!=x").failed(1, "may stand for a null");
+
+    assertThat(count("t", "--where=c!=x", "--as=c=text")).isEqualTo("1\n");
+    assertThat(count("t", "--where=c=y")).isEqualTo("0\n");
+    assertThat(count("t", "--where=hour=noon", "--as=hour=bytes")).isEqualTo("0\n");
   }
 }

@@ -5,14 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
-import dev.permacode.formats.ValueNumbering;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -28,8 +25,6 @@ public record Condition(String column, String operator, String value) {
 
   /** As in SQL, a quote inside is doubled. */
   private static final Pattern QUOTED = Pattern.compile("'([^']|'')*+'|\"([^\"]|\"\")*+\"");
-
-  static final int MET = 1;
 
   public static Condition parse(String text) {
     Matcher parts = FORM.matcher(text);
@@ -111,21 +106,8 @@ public record Condition(String column, String operator, String value) {
     }
   }
 
-  /** Gives {@link #MET} for the cells that meet it. Any number of threads may use it. */
-  ValueNumbering judge(Merging merging) {
-    Synonyms synonyms = merging.synonymsOf(column);
-    Map<String, Integer> verdicts = new ConcurrentHashMap<>();
-    Predicate<byte[]> test = testOfNames(merging);
-    return (cells, row) ->
-        verdicts.computeIfAbsent(
-            new String(cells.bytes(), cells.start(row), cells.length(row), ISO_8859_1),
-            cell -> {
-              byte[] name = synonyms.nameOfGroup(cell.getBytes(ISO_8859_1));
-              return name != null && test.test(name) ? MET : 0;
-            });
-  }
-
-  private Predicate<byte[]> testOfNames(Merging merging) {
+  /** For names of groups, which are never null. */
+  Predicate<byte[]> testOfNames(Merging merging) {
     Synonyms synonyms = merging.synonymsOf(column);
     String option = merging.optionFor(column);
     return switch (operator) {

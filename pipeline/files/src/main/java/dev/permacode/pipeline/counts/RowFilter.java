@@ -3,7 +3,6 @@ package dev.permacode.pipeline.counts;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
-import dev.permacode.formats.ValueNumbering;
 import dev.permacode.pipeline.input.InputFile;
 import java.io.IOException;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.stream.Stream;
 /** Tells which of a question's sets each row of some tables is in. Sets go by their positions. */
 final class RowFilter {
   private final GroupColumns columns;
-  private final List<ValueNumbering> judges;
+  private final List<CellJudge> judges;
 
   /** For each set, the positions of its conditions. */
   private final int[][] conditionsOfSets;
@@ -28,11 +27,16 @@ final class RowFilter {
         conditions.get(i).checkSuitsCodes();
       }
     }
-    judges = conditions.stream().map(condition -> condition.judge(merging)).toList();
+    judges = conditions.stream().map(condition -> new CellJudge(condition, merging)).toList();
     conditionsOfSets =
         question.sets().values().stream()
             .map(own -> own.stream().mapToInt(conditions::indexOf).toArray())
             .toArray(int[][]::new);
+  }
+
+  /** Call it once every row has been judged. */
+  void checkTypesOfValues() {
+    judges.forEach(CellJudge::checkTypeOfValue);
   }
 
   int sets() {
@@ -55,7 +59,7 @@ final class RowFilter {
     }
     Strings cell = new Strings();
     cell.add(value, 0, value.length);
-    return judges.get(condition).numberOf(cell, 0) == Condition.MET;
+    return judges.get(condition).numberOf(cell, 0) == CellJudge.MET;
   }
 
   /** Reads one section of a file. */
@@ -75,7 +79,7 @@ final class RowFilter {
 
     boolean isIn(int set, int row) {
       for (int condition : conditionsOfSets[set]) {
-        if (verdicts[condition][row] != Condition.MET) {
+        if (verdicts[condition][row] != CellJudge.MET) {
           return false;
         }
       }

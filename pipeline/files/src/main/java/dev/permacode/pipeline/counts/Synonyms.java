@@ -62,6 +62,11 @@ public enum Synonyms {
     return this != UNSAID && this != BYTES;
   }
 
+  /** Whether the user has said that names are text, even those that look like numbers or times. */
+  boolean takesAllForText() {
+    return this == BYTES || this == TEXT;
+  }
+
   /** The stem of the group that the name with this stem belongs to. */
   String groupOf(String stem) {
     return groupOf(stem, joinsSpellings() ? GroupName.bytes(stem) : null);
@@ -82,9 +87,13 @@ public enum Synonyms {
       return bytes;
     }
     String name = new String(bytes, ISO_8859_1);
-    return NULL_MARKER.matcher(name).matches()
+    return isNullMarker(name)
         ? null
         : canonical(name).map(text -> text.getBytes(ISO_8859_1)).orElse(bytes);
+  }
+
+  static boolean isNullMarker(String name) {
+    return NULL_MARKER.matcher(name).matches();
   }
 
   /** Two stems that share one of these may be one group. */

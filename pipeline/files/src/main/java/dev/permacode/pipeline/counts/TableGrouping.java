@@ -53,6 +53,7 @@ public final class TableGrouping extends GroupedSets {
     TableGrouping grouping = new TableGrouping(tables.question, keys, spool, memoryBytes);
     tables.origins().nameTo(grouping.dictionary());
     Parallel.forEach(tables.sections, section -> grouping.read(section, tables.filter, keys));
+    tables.filter.checkTypesOfValues();
     keys.checkSpellings();
     return grouping;
   }

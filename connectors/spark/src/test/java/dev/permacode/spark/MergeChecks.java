@@ -128,7 +128,7 @@ class MergeChecks extends Checks {
             "SELECT permacode_union_agg(bitmap) FROM more"));
     spark.table("more").write().parquet(folder + "/copy");
     assertThat(command(1, "decode", "users" + plain.name(), folder + "/copy", "--out=-"))
-        .contains("vouches for no code");
+        .contains("different dictionaries");
   }
 
   @Test

@@ -15,19 +15,26 @@ public final class SoleDictionary {
 
   private final AtomicReference<@Nullable Named> first = new AtomicReference<>();
 
-  /** The holder is what has the mark, for the message. */
+  /** Add it before the bitmaps. The holder says whose mark it is, for the message. */
   public void add(Mark mark, String holder) {
-    add(DictionaryTag.of(mark.dictionary()), holder);
+    add(DictionaryTag.of(mark.dictionary()), holder, /* isMark= */ true);
   }
 
+  /** The holder is what has the bitmap. */
   public void add(long dictionary, String holder) {
+    add(dictionary, holder, /* isMark= */ false);
+  }
+
+  private void add(long dictionary, String holder, boolean isMark) {
     Named known = first.get();
     if (known == null && dictionary != DictionaryTag.NONE) {
-      known = first.compareAndExchange(null, new Named(dictionary, holder));
+      known =
+          first.compareAndExchange(
+              null, new Named(dictionary, isMark ? holder : "one in " + holder));
     }
     if (known != null && DictionaryTag.differ(known.dictionary, dictionary)) {
       throw PermacodeException.invalid(
-          ("A bitmap in %s and the codes of %s are from different dictionaries (%016x and %016x)."
+          ("A bitmap in %s and %s are from different dictionaries (%016x and %016x)."
                   + " Keep each dictionary's bitmaps apart.")
               .formatted(holder, known.holder, dictionary, known.dictionary));
     }

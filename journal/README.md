@@ -68,6 +68,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Files that can be read in two ways](framing.md)
 - [Reading and writing text formats](text-formats.md)
 - [Reading and writing Parquet](parquet.md)
+- [Which files are input: tables, hidden things and patterns](inputs.md)
 - [S3](s3.md)
 - [Output folders](output-folders.md)
 - [Several columns, wrong columns and small files](several-columns.md)

@@ -4,7 +4,7 @@
 
 **How it shows.** A count lacks a failed or restated hour, or a group in another spelling. In the last two rows, a sound read is refused instead.
 
-**No fix.** The shell expands the pattern, so each pair gives the same arguments over the same files. In S3 the command has the pattern, and is exact.
+**No fix.** The shell expands the pattern, so each pair gives the same arguments over the same files. With a [quoted pattern](../inputs.md#patterns) the command has it, on a disk or in S3, and is exact.
 
 | The glob | The good use | It is |
 |---|---|---|

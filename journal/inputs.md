@@ -1,0 +1,60 @@
+# Which files are input: tables, hidden things and patterns
+
+**Problem.** 0.6.0 gave short or stale counts with exit status 0 in a dozen ways, found by testers (models). Each earlier fix had been one more name on a list, or one more check in one of three places. They are now five rules.
+
+## A table's files are never read
+
+0.6.0 refused a table's folder, and advised naming its current files. With deletion vectors or delete files, a current file still holds deleted rows: 1,000 users were counted of 600.
+
+| Option | |
+|---|---|
+| Read each log, and take named files that have no deletions | A reader of six formats of log, only to say no. DuckLake's is in a database. |
+| Keep the advice for tables with no deletions, such as Databricks' markers | A named file may still have been replaced, and nothing here can tell. |
+| **Refuse every file, however it is reached** (chosen) | It takes away a way that sometimes worked. The message names Spark, or an export. |
+
+`TableSigns` is the one list. The command had two and Spark shared the shorter, which knew no Iceberg. Since the command reads nothing below a log, its code for withdrawing marks that a table had lent is gone.
+
+The check is made for each real name of each file, so a link can't lead round it. Signs in a file's name or footer don't count against our own outputs: 0.6.0 gave those their inputs' names, and kept Hudi's keys.
+
+Left out: Paimon's `data-UUID-N.parquet`, which is also a usual template for pyarrow, and Hudi's `_hoodie_*` columns, which a sound export keeps. A file whose log is elsewhere, and which has no sign, still passes.
+
+## Only what is known to be no data is passed over
+
+A hidden file used to count as data only if it had a known ending, so Beam's staged shards, which have none, were passed over. Now the list is of what is *not* data, and a name that nobody thought of stops the command.
+The list gained what a project's folder usually has, such as `.gitignore`. It has no entry for Hadoop 1's `_logs`, which takes `--hidden skip`.
+
+The rule has a hole: Beam's Python SDK stages in a folder that is not hidden. That one is known by its name.
+
+A `_SUCCESS` vouches only for files that are no newer. S3's objects had all been given the time 0, because a listing has milliseconds where a `HEAD` has seconds, and statuses are compared. Now a status has its time, and its ETag alone
+decides whether it is equal. A second listing, only for times, was the other option. A `_SUCCESS` that is older than some files, with no `_temporary` or failure's flag, is not refused: copies and late files look just so.
+
+## Patterns
+
+The expansion moved from the S3 store to `Glob`, which works on any store, and keeps the signs that it saw in each folder. `GlobCheck` judges those, and `Outputs` takes a folder with no match as touched.
+That replaced three checks of the pattern's own, for staged files, copies under way and failed runs, each of which knew only some signs.
+
+"As if it were named" is wrong in one place. A table's `_temporary` refuses the table's folder, but `'t/hour=[67]/*'` must run while hour 8 is being written. So a staging folder above partitions stops a pattern
+only if it has a file that the pattern could match, or one that shows no partition.
+
+`Globs`, the guess at a shell's pattern, is as it was, less its guess at tables.
+
+## Columns
+
+| Case | Choice |
+|---|---|
+| A `uint16` stored with its sign extended | Read at its width, as pyarrow does. pyarrow drops any high bits; we refuse those that are neither zeros nor the sign, since that would merge ids. |
+| A `VARIANT` | Refused. Reading it means decoding the variant's own format for the rows that were not shredded. Its shape tells too, for writers that give it no logical type. |
+| A pandas period, or a duration | Refused. So is any Arrow extension on integers. |
+| `campaign=NULL` | Left as text, since Spark writes the string so. A load refuses it among the other null markers. |
+| An encoding that the library doesn't know | `LosslessProtocol` shows the library a stand-in, and writes the original back. Dropping it from the list is simpler, but readers use that list to decide that a chunk is all in its dictionary. |
+
+## Field ids
+
+| Option | |
+|---|---|
+| The file's highest id, plus one (0.6.0) | After `ADD COLUMN`, 2,000 users counted as 1,003. |
+| 1,000,001 and up, in the order of the run's columns | Two runs with `--also` in another order swap their ids, and a second load of an output meets the first's. |
+| 1,000,000 plus the source column's id | A partition's column has none. |
+| **A checksum of the name, from 2^30** (chosen) | It needs nothing but the name. Two names agree once in 537 million, and that is refused. Protocol Buffers' field numbers, which become ids, end below 2^29. |
+
+A file with no ids still gets none.

@@ -72,7 +72,7 @@ On those three cores. Each is of six commands in turns with the commit before, w
 
 | Change | What | Before | After |
 |---|---|---|---|
-| Lines of codes get one fixed Huffman code (`DigitMember`), in place of zlib's. They are 2% larger | The worker's user core-s for 4.2 million rows of `.csv.gz`: median (worst) | 2.4 (3.3) | 2.1 (3.0) |
+| Lines of codes get one fixed Huffman code (`DigitMember`), in place of zlib's. They are 2% larger. Since removed: the gain was within the runs' spread, for 140 lines of a private deflate | The worker's user core-s for 4.2 million rows of `.csv.gz`: median (worst) | 2.4 (3.3) | 2.1 (3.0) |
 | A value of up to 16 bytes is copied as two words | ns to make a page of integers; of UUIDs; of mixed ids | 18.5; 40; 28 | 14.4; 39; 29 |
 | Huffman coding takes eight bytes a step | The same | 14.4; 39; 29 | 12.0; 30; 26 |
 | Those two | The worker's user core-s to export 16 million integers | 1.38 (1.89) | 1.24 (1.81) |

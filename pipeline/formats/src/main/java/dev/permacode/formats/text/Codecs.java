@@ -61,17 +61,6 @@ final class Codecs {
       parameters.setBufferSize(DEFLATE_BYTES);
       return new GzipCompressorOutputStream(stored, parameters);
     }
-
-    @Override
-    public ChunkSink compress(ChunkSink chunk) throws IOException {
-      if (!DigitMember.suits(chunk)) {
-        return CompressionCodec.super.compress(chunk);
-      }
-      ChunkSink part = ChunkSink.borrow();
-      DigitMember.write(chunk, part);
-      chunk.giveBack();
-      return part;
-    }
   }
 
   static final class Zstandard implements CompressionCodec {

@@ -14,4 +14,4 @@
 | `01-??-??.csv`, where every file after the first day's is restated | `01-01-*` | [Refused](one-days-glob-is-refused-for-another-days-revision.md) |
 | `*-ads.csv` in the same folder | `01-01-*`, where the names end in `-ads.csv` | Refused |
 
-**Test.** `OpenIssuesTest`, whose tests are expected to fail, and `RevisionsTest.aGlobMissesADayWhoseFilesAreAllRestated`.
+**Test.** `OutputPatternsTest`, which pins what a pattern and a shell's glob each see, and `RevisionsTest.aGlobMissesADayWhoseFilesAreAllRestated`.

@@ -31,7 +31,7 @@ final class ForgottenTablesTest extends OneLake {
         FolderOutlet.begin(lake.at("out/eu"), request, List.of(), new SystemScheduler())) {
       BitmapTask task =
           new BitmapTask(
-              Selection.of(lake.at(path)),
+              Selection.of(lake.at(path)).expanded(),
               null,
               List.of(),
               ReadOptions.DEFAULT,
@@ -60,6 +60,17 @@ final class ForgottenTablesTest extends OneLake {
     load("z --out beside");
     deleteAndForget("coded", deleted);
     assertKeepsTheTable();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, /a., coded/*.txt", "h0/a h1/b, /h0/ /h1/, coded/*/*.txt"})
+  void norIsOneThatAPatternLooksIn(String files, String deleted, String pattern)
+      throws IOException {
+    load(files + " --out coded");
+    deleteAndForget("coded", deleted);
+    load(TABLE);
+    assertThatThrownBy(() -> sumUp(pattern)).hasMessageContaining("deleted and forgotten");
+    assertHolds("eu/t");
   }
 
   @Test

@@ -29,6 +29,7 @@
     <module>pipeline/files</module>
     <module>connectors/gateway</module>
     <module>cli</module>
+    <module>pipeline/iceberg</module>
     <module>client/shaded</module>
     <module>connectors/sql</module>
     <module>connectors/spark</module>

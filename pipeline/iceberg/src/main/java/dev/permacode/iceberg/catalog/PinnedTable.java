@@ -1,0 +1,106 @@
+package dev.permacode.iceberg.catalog;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+
+/** A table as it was at one moment. Unlike Iceberg's {@link Table}, it never moves on by itself. */
+public final class PinnedTable {
+  private final TableName name;
+  private final TableOperations operations;
+  private final TableMetadata metadata;
+
+  private PinnedTable(TableName name, TableOperations operations, TableMetadata metadata) {
+    this.name = name;
+    this.operations = operations;
+    this.metadata = metadata;
+  }
+
+  static PinnedTable of(TableName name, TableOperations operations) {
+    return new PinnedTable(name, operations, operations.current());
+  }
+
+  public TableName name() {
+    return name;
+  }
+
+  public TableMetadata metadata() {
+    return metadata;
+  }
+
+  public FileIO io() {
+    return operations.io();
+  }
+
+  /** Where a new data file of this name belongs. */
+  public String dataLocation(String fileName) {
+    return operations.locationProvider().newDataLocation(fileName);
+  }
+
+  /** The newest snapshot of a branch, or null if there is no such branch. */
+  public @Nullable Snapshot head(String branch) {
+    SnapshotRef ref = metadata.ref(branch);
+    return ref == null ? null : metadata.snapshot(ref.snapshotId());
+  }
+
+  /**
+   * A branch's live files, each with the delete files that apply to it. They have no statistics,
+   * which are most of a table's metadata. The scan has no filter, since one would also drop files
+   * and deletes by their statistics.
+   */
+  public List<FileScanTask> files(String branch) {
+    List<FileScanTask> files = new ArrayList<>();
+    Snapshot head = head(branch);
+    if (head == null) {
+      return files;
+    }
+    // A scan of a snapshot by its id would bind partitions to that snapshot's older schema.
+    TableMetadata atHead =
+        TableMetadata.buildFrom(metadata)
+            .setBranchSnapshot(head.snapshotId(), SnapshotRef.MAIN_BRANCH)
+            .build();
+    Table table = new BaseTable(new DraftOperations(operations, atHead), name.toString());
+    try (CloseableIterable<FileScanTask> all = table.newScan().planFiles()) {
+      all.forEach(files::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return files;
+  }
+
+  /** The table as it is now. */
+  public PinnedTable refresh() {
+    return new PinnedTable(name, operations, operations.refresh());
+  }
+
+  /**
+   * Lets the library make changes and write their manifests, and tells the catalog nothing.
+   *
+   * @param from this table's metadata, or some that was built from it
+   */
+  public TableMetadata draft(TableMetadata from, Consumer<Table> changes) {
+    DraftOperations draft = new DraftOperations(operations, from);
+    changes.accept(new BaseTable(draft, name.toString()));
+    return draft.current();
+  }
+
+  /**
+   * One write to the catalog. Unlike the library's usual commit, it is never tried again on a newer
+   * table, and deletes no file if it fails.
+   */
+  public void commit(TableMetadata next) {
+    operations.commit(metadata, next);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.permacode.iceberg.io;
+
+import dev.permacode.core.FileErrors;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.StorageCredential;
+import org.apache.iceberg.io.SupportsStorageCredentials;
+
+/**
+ * One table's files, on local disks or in S3. Each load of a table makes a new one, with the keys
+ * that its catalog has just vended.
+ *
+ * <p>{@link #newOutputFile} holds a file in memory until it is closed, which suits metadata. Data
+ * files are read and written through {@link #locate}.
+ */
+public final class LocationFileIO implements FileIO, SupportsStorageCredentials {
+  private static final long serialVersionUID = 1L;
+
+  private final Map<String, String> settings;
+  private volatile List<StorageCredential> vended = List.of();
+
+  public LocationFileIO(Map<String, String> settings) {
+    this.settings = Map.copyOf(settings);
+  }
+
+  /** Iceberg's paths are not URIs: nothing in them is decoded. */
+  public Location locate(String path) {
+    String url = withPlainScheme(path);
+    if (url.startsWith(Locations.S3)) {
+      return inS3(url);
+    }
+    String local = path.replaceFirst("^file:(//(localhost)?)?/(?!/)", "/");
+    if (!local.startsWith("/")) {
+      throw PermacodeException.invalid(
+          "A table has the path %s. Only absolute local paths, file:/, s3:// and s3a:// can be used."
+              .formatted(path));
+    }
+    return new LocalFile(Path.of(local));
+  }
+
+  private Location inS3(String url) {
+    Map<String, String> keys =
+        vended.stream()
+            .filter(each -> url.startsWith(withPlainScheme(each.prefix())))
+            .max(Comparator.comparingInt(each -> withPlainScheme(each.prefix()).length()))
+            .map(StorageCredential::config)
+            .orElse(Map.of());
+    Location location = S3Access.of(settings, keys).store().at(url);
+    // A location drops empty names, so other engines would look for the file under another key.
+    if (!location.toString().equals(url)) {
+      throw PermacodeException.invalid(
+          "A table has the path %s. A key with an empty name, . or .. in it can't be used."
+              .formatted(url));
+    }
+    return location;
+  }
+
+  private static String withPlainScheme(String path) {
+    return path.replaceFirst("^s3[an](?=:|$)", "s3");
+  }
+
+  @Override
+  public InputFile newInputFile(String path) {
+    return new LocationInputFile(path, locate(path));
+  }
+
+  @Override
+  public OutputFile newOutputFile(String path) {
+    return new LocationOutputFile(path, locate(path));
+  }
+
+  @Override
+  public void deleteFile(String path) {
+    try {
+      locate(path).delete();
+    } catch (IOException e) {
+      throw unchecked(e);
+    }
+  }
+
+  @Override
+  public Map<String, String> properties() {
+    return settings;
+  }
+
+  @Override
+  public void setCredentials(List<StorageCredential> credentials) {
+    vended = List.copyOf(credentials);
+  }
+
+  @Override
+  public List<StorageCredential> credentials() {
+    return vended;
+  }
+
+  /** Iceberg tells a file that has gone from other failures by the exception's type. */
+  static RuntimeException unchecked(IOException failure) {
+    return failure instanceof NoSuchFileException
+        ? new NotFoundException(failure, "%s", FileErrors.reason(failure))
+        : new UncheckedIOException(FileErrors.reason(failure), failure);
+  }
+}

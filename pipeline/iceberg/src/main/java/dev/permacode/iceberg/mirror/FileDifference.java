@@ -1,0 +1,80 @@
+package dev.permacode.iceberg.mirror;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
+
+/**
+ * How a target's files differ from the units that a view wants.
+ *
+ * @param missing the units to make, in the view's order
+ * @param stale the files to remove: those of no wanted unit, and all of a unit that is not as it
+ *     would be made now
+ * @param kept the other files within the bound
+ * @param outside the files that the bound leaves alone
+ */
+record FileDifference<U extends View.Unit>(
+    List<U> missing, List<DataFile> stale, List<DataFile> kept, List<DataFile> outside) {
+
+  static <U extends View.Unit> FileDifference<U> between(
+      List<U> units, List<FileScanTask> files, Bound bound, Predicate<Stamp> isCurrent) {
+    Map<String, U> missing = new LinkedHashMap<>();
+    for (U unit : units) {
+      if (missing.put(UnitKeys.hash(unit.key()), unit) != null) {
+        throw TableRefusal.unsupported(
+            "The source lists one file twice in one commit. Compact it, or remove the repeat.");
+      }
+    }
+    List<DataFile> stale = new ArrayList<>();
+    List<DataFile> kept = new ArrayList<>();
+    List<DataFile> outside = new ArrayList<>();
+    Map<String, List<DataFile>> byKey = new LinkedHashMap<>();
+    Predicate<FileScanTask> isWithin = bound.selector();
+    for (FileScanTask task : files) {
+      Optional<UnitFile> name = UnitFile.of(task.file());
+      if (!isWithin.test(task)) {
+        outside.add(task.file());
+      } else if (name.isEmpty()
+          || !task.deletes().isEmpty()
+          || !isCurrent.test(name.get().stamp())) {
+        stale.add(task.file());
+      } else {
+        byKey.computeIfAbsent(name.get().key(), _ -> new ArrayList<>()).add(task.file());
+      }
+    }
+    // A path may be listed twice, and removing it removes both.
+    Set<String> removed = stale.stream().map(DataFile::location).collect(Collectors.toSet());
+    byKey.forEach(
+        (key, siblings) -> {
+          siblings.removeIf(file -> removed.contains(file.location()));
+          boolean isWanted = areOneWholeUnit(siblings) && missing.remove(key) != null;
+          (isWanted ? kept : stale).addAll(siblings);
+        });
+    return new FileDifference<>(List.copyOf(missing.values()), stale, kept, outside);
+  }
+
+  /** Whether these are all the files of one attempt at a unit, each once. */
+  static boolean areOneWholeUnit(Collection<DataFile> files) {
+    List<UnitFile> names = files.stream().flatMap(file -> UnitFile.of(file).stream()).toList();
+    return names.stream().map(UnitFile::attempt).distinct().count() == 1
+        && names.stream().map(UnitFile::index).distinct().count() == files.size()
+        && files.size() == names.getFirst().count();
+  }
+
+  /** The first of the missing units, up to and including the one that uses up the budget. */
+  List<U> nextUnits(long budgetBytes) {
+    int count = 0;
+    for (long bytes = 0; count < missing.size() && bytes < budgetBytes; count++) {
+      bytes += missing.get(count).bytes();
+    }
+    return missing.subList(0, count);
+  }
+}

@@ -1,0 +1,192 @@
+package dev.permacode.iceberg.mirror;
+
+import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
+
+import dev.permacode.iceberg.catalog.PinnedTable;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
+
+/** What {@link Mirror} keeps in a target's properties and snapshots, and how it is read back. */
+public record MirroredTable(PinnedTable table) {
+  static final String STAGING = "permacode_staging";
+
+  /** A property, which is set when the table is created. */
+  static final String RECIPE = "permacode.recipe";
+
+  /** In each snapshot's summary, and for {@code main} a property too, as snapshots expire. */
+  static final String MARK = "permacode.mark";
+
+  /** A property: the last of the table's marks that a rebuild found lost. */
+  static final String LOST_MARK = "permacode.lost-mark";
+
+  /** In each snapshot's summary: where {@code main} was when it was made. */
+  static final String FORK = "permacode.forked-from";
+
+  /** In each snapshot's summary: the bound that it was made within. */
+  static final String SINCE = "permacode.since";
+
+  /**
+   * The change that one step makes to the target's files.
+   *
+   * @param mark covers all of the target's codes afterwards
+   */
+  record Step(
+      boolean resumes, Bound bound, List<DataFile> stale, List<DataFile> added, TableMark mark) {}
+
+  String recipe() {
+    return table.metadata().property(RECIPE, "");
+  }
+
+  /** Empty until the table is first published. */
+  Optional<TableMark> mark() {
+    return property(MARK);
+  }
+
+  private Optional<TableMark> property(String key) {
+    return Optional.ofNullable(table.metadata().properties().get(key)).map(TableMark::parse);
+  }
+
+  /**
+   * For a view whose source this table is: the mark that covers these files of {@code main}. The
+   * table's mark alone proves nothing, since a rollback can bring back files with lost codes.
+   */
+  public TableMark markOf(Collection<FileScanTask> files) {
+    TableMark mark =
+        mark()
+            .orElseThrow(
+                () ->
+                    TableRefusal.unsupported(
+                        "Permacode has published no codes in %s.".formatted(table.name())));
+    if (files.stream().map(FileScanTask::file).anyMatch(mayHaveCodesLostTo(mark))) {
+      throw TableRefusal.sourceHasLostCodes(table.name());
+    }
+    return mark;
+  }
+
+  /** Tells which files of {@code main} are not known to have only codes of this history. */
+  Predicate<DataFile> mayHaveCodesLostTo(TableMark now) {
+    // A file that another program has compacted has no stamp, and its rows are those of our last
+    // snapshot. If that has expired, it could have been any that the table has ever had.
+    boolean othersMay =
+        lastOwnSnapshot()
+            .map(own -> TableMark.parse(Objects.requireNonNull(own.summary().get(MARK))))
+            .or(() -> property(LOST_MARK))
+            .or(this::mark)
+            .map(now::hasLost)
+            .orElse(false);
+    Map<Stamp, Boolean> lost = new HashMap<>();
+    return file ->
+        UnitFile.of(file)
+            .map(ours -> lost.computeIfAbsent(ours.stamp(), now::hasLost))
+            .orElse(othersMay);
+  }
+
+  private Optional<Snapshot> lastOwnSnapshot() {
+    return lastOnMain(MirroredTable::isOwn);
+  }
+
+  /** It misses a change whose snapshot has expired, which the step then undoes without asking. */
+  boolean wasChangedByOthers() {
+    return lastOnMain(each -> isOwn(each) || !DataOperations.REPLACE.equals(each.operation()))
+        .filter(change -> !isOwn(change))
+        .isPresent();
+  }
+
+  private Optional<Snapshot> lastOnMain(Predicate<Snapshot> wanted) {
+    Snapshot main = table.head(MAIN_BRANCH);
+    if (main != null) {
+      for (Snapshot each :
+          SnapshotUtil.ancestorsOf(main.snapshotId(), table.metadata()::snapshot)) {
+        if (wanted.test(each)) {
+          return Optional.of(each);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isOwn(Snapshot snapshot) {
+    return snapshot.summary() != null && snapshot.summary().containsKey(FORK);
+  }
+
+  /** The bound of the staged steps, if there are some and {@code main} has not moved since. */
+  Optional<Bound> stagedBound() {
+    return Optional.ofNullable(table.head(STAGING))
+        .map(Snapshot::summary)
+        .filter(summary -> idOf(MAIN_BRANCH).equals(summary.get(FORK)))
+        .map(summary -> Bound.parse(Objects.requireNonNull(summary.get(SINCE))));
+  }
+
+  /** Whether, given the right files, publishing this view would tell readers nothing new. */
+  boolean describes(View<?> view) {
+    Snapshot main = table.head(MAIN_BRANCH);
+    return main != null
+        && isOwn(main)
+        && table.head(STAGING) == null
+        && main.summary().entrySet().containsAll(view.summary().entrySet())
+        && !view.mark().hasLost(TableMark.parse(Objects.requireNonNull(main.summary().get(MARK))))
+        && mark().filter(mark -> !view.mark().hasLost(mark)).isPresent();
+  }
+
+  /** Whether a step that was planned on the other holds on this. An expiry needn't cost a step. */
+  boolean hasTheFootingOf(MirroredTable other) {
+    TableMetadata mine = table.metadata();
+    TableMetadata theirs = other.table.metadata();
+    return mine.uuid().equals(theirs.uuid())
+        && idOf(MAIN_BRANCH).equals(other.idOf(MAIN_BRANCH))
+        && idOf(STAGING).equals(other.idOf(STAGING))
+        && mine.specsById().keySet().equals(theirs.specsById().keySet());
+  }
+
+  private String idOf(String branch) {
+    Snapshot head = table.head(branch);
+    return head == null ? "none" : Long.toString(head.snapshotId());
+  }
+
+  /** The metadata with the step on the staging branch. */
+  TableMetadata staging(Step step) {
+    return draft(step, STAGING, Map.of());
+  }
+
+  /** The metadata with the step, and any staged before it, on {@code main}. */
+  TableMetadata publishing(Step step, Map<String, String> summary) {
+    String branch = step.resumes ? STAGING : MAIN_BRANCH;
+    TableMetadata drafted = draft(step, branch, summary);
+    // A property can't be a commit's condition, so these change only when main does.
+    Map<String, String> marks = new HashMap<>(Map.of(MARK, step.mark.toString()));
+    mark().filter(step.mark::hasLost).ifPresent(lost -> marks.put(LOST_MARK, lost.toString()));
+    return TableMetadata.buildFrom(drafted)
+        .setProperties(marks)
+        .setBranchSnapshot(drafted.ref(branch).snapshotId(), MAIN_BRANCH)
+        .removeRef(STAGING)
+        .build();
+  }
+
+  private TableMetadata draft(Step step, String branch, Map<String, String> summary) {
+    TableMetadata base = table.metadata();
+    return table.draft(
+        step.resumes ? base : TableMetadata.buildFrom(base).removeRef(STAGING).build(),
+        draft -> {
+          OverwriteFiles change = draft.newOverwrite().toBranch(branch);
+          step.stale.forEach(change::deleteFile);
+          step.added.forEach(change::addFile);
+          summary.forEach(change::set);
+          change.set(MARK, step.mark.toString());
+          change.set(FORK, idOf(MAIN_BRANCH));
+          change.set(SINCE, step.bound.toString());
+          change.commit();
+        });
+  }
+}

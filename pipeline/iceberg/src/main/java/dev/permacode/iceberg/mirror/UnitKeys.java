@@ -1,0 +1,49 @@
+package dev.permacode.iceberg.mirror;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
+
+/** Keys for units. Targets keep them in their files' names, so a change here remakes every file. */
+public final class UnitKeys {
+  private static final int KEY_BYTES = 16;
+
+  private UnitKeys() {}
+
+  /**
+   * Names a source file's live rows. The sequence number tells a path that was added again, and the
+   * offset tells two deletion vectors in one file.
+   */
+  public static String of(FileScanTask task) {
+    DataFile file = task.file();
+    List<String> deletes =
+        task.deletes().stream()
+            .map(delete -> delete.location() + "@" + delete.contentOffset())
+            .sorted()
+            .toList();
+    return hash(
+        file.location(),
+        file.fileSizeInBytes() + "@" + file.dataSequenceNumber(),
+        String.join("\0", deletes));
+  }
+
+  /** Names the rows of several files, in any order. */
+  public static String of(List<FileScanTask> tasks) {
+    return hash(tasks.stream().map(UnitKeys::of).sorted().toArray(String[]::new));
+  }
+
+  static String hash(String... parts) {
+    try {
+      byte[] text = String.join("\0", parts).getBytes(UTF_8);
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(text), 0, KEY_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

@@ -71,6 +71,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Which files are input: tables, hidden things and patterns](inputs.md)
 - [S3](s3.md)
 - [Output folders](output-folders.md)
+- [Retries, `forget` and fences](retries-and-fences.md)
 - [Making one Iceberg table match another](iceberg.md)
 - [Several columns, wrong columns and small files](several-columns.md)
 

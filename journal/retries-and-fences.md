@@ -15,10 +15,16 @@ A retry has all of the failed run's inputs, and its number of parts. Anything el
 | Parts of another number answer together, before and after the commit | None known, but it was most of `Listings`, which is deleted |
 | A run that fails while listing owes nothing | The folder was still being written, and the retry names one file |
 
-Two exceptions stay, since neither is a guess about rows:
+Our first version compared names alone, and a tester (a model) passed it with the next hour, whose files were also called `data_0.csv`, and with a file that a restarted copy had emptied. So the listing now has each file's real place too.
+Comparing sizes as well would catch a copy that has got halfway. But it would refuse the usual repair of one bad line, and a first run takes such a file too, so that stays [a limit](bugs/damage-that-leaves-a-sound-file.md).
+
+The first version also wrote the PATHs in a second note, and not at all for `--own-files` until a worker began to read. A run that failed sooner owed nothing. They are now in the first note, which saves a request.
+
+Three exceptions stay:
 
 - **A run whose only PATH does not exist has no input.** Without this, a first typing mistake would cost a revision. We first thought of excusing each absent PATH, but then `load a b` before `b` has landed is made good by `load a`.
-- **A run that has not said its PATHs is made good by any run of its command.** The command of `--own-files` leaves such notes when a worker is missing, and its retry rightly has more parts. So a retry of that with fewer PATHs still passes.
+- **A load of `--own-files` that fails before its workers read has no number of parts.** Its retry rightly has more, once the missing worker is back. A lower `--expect-workers` is the user's word.
+- **A new hour that is refused for one input's name, or for a copy,** is made good by any run of its id, since the refusal advises renaming that input or leaving it out.
 
 A run used to name its files just before its commit, or for `encode` just before it published. Since the listing is now as binding, it names them as soon as it has judged its folders.
 Names, unlike the listing's digests, show which partitions have been restated since, so a failed `encode` can be made good without those. Adding a digest of each folder to the listing would cover a few more moments, at the cost of another format.

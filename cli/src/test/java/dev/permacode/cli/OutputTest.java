@@ -91,6 +91,30 @@ final class OutputTest extends Workbench {
   }
 
   @Test
+  void aFileThatHasLostItsBytesMakesNoFailedLoadGood() throws Exception {
+    write("hour/a.txt", "ann\n");
+    write("hour/b.txt", "bob\n");
+    run("load", "hour", "--out", "out", "--max-new", 0).failed(1);
+    write("hour/b.txt", "");
+    run("load", "hour", "--out", "out").failed(1, "lacks 1 of its 2");
+    write("hour/b.txt", "bob\n");
+    run("load", "hour", "--out", "out").succeeded();
+  }
+
+  @Test
+  void aQuietHourDoesNotLetAForgottenDayEmptyItsTable() throws Exception {
+    write("day/hour=1/a.csv", "u\nann\n");
+    write("day/hour=2/a.csv", "u\n");
+    run("load", "day", "--column", "u", "--out", "coded").succeeded();
+    Object[] sum = {"bitmap", "coded", "--column", "u_code", "--table", "--out", "table"};
+    cli.run(sum).succeeded();
+    Files.move(folder.resolve("coded/hour=1"), folder.resolve("expired"));
+    cli.run("forget", "coded").succeeded();
+    cli.run(sum).failed(1, "deleted and forgotten");
+    assertThat(cli.run("count", "table").succeeded().out()).isEqualToIgnoringWhitespace("1");
+  }
+
+  @Test
   void aFailedLoadsFolderIsNotPassedOverUntilItIsRunAgain() throws Exception {
     run("load", "in", "--out", "days/1").succeeded();
     run("load", write("b.csv", "id\nc\nd,e\n"), "--out", "days/2").failed(1, "line 3");

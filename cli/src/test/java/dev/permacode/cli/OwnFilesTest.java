@@ -134,6 +134,27 @@ final class OwnFilesTest extends Workbench {
   }
 
   @Test
+  void aLoadThatFailedBeforeAnyWorkerReadIsHeldToItsPaths() throws Exception {
+    write("lake/a/a.txt", "ann\n");
+    write("lake/b/b.txt", "bob\n");
+    workers.start(1, "--root", "lake");
+    run(
+            "load",
+            "lake/a",
+            "lake/b",
+            "--out",
+            "lake/out",
+            "--on-workers",
+            "--own-files",
+            "--expect-workers",
+            2)
+        .failed(1, "--expect-workers is 2");
+    run("load", "lake/a", "--out", "lake/out", ALONE).failed(1, "other PATHs");
+    run("load", "lake/a", "lake/b", "--out", "lake/out", ALONE).succeeded();
+    assertThat(recordsIn("lake/out", "open")).isEmpty();
+  }
+
+  @Test
   void aPartWhoseDiskHangsEndsTheLoad() throws Exception {
     write("lake/in/a.txt", "ann\n");
     Files.createDirectories(folder.resolve("lake/out/_permacode/log"));
@@ -185,7 +206,7 @@ final class OwnFilesTest extends Workbench {
     write("a.txt", "ann\n");
     write("b.txt", "bob\n");
     makeFolder("second", "rwxr-xr-x");
-    run("load", "a.txt", ALONE, "--id", "h", "--out", "second").failed(1, "the cluster lists 0");
+    run("load", "b.txt", ALONE, "--id", "h", "--out", "second").failed(1, "the cluster lists 0");
     try (var first =
         cli.start("load", dictionary, "a.txt", "--id", "h", "--part", "0/2", "--out", "first")) {
       run("load", "b.txt", "--id", "h", "--part", "1/2", "--out", "second").succeeded();

@@ -114,7 +114,7 @@ final class LoadCommand extends CodingCommand {
     UsageException.check(
         !(ownFiles && dryRun),
         "--own-files takes no --dry-run, since no worker could count the strings that they share.");
-    var _ = output.requestOf(givenId, Part.WHOLE);
+    var _ = output.requestOf(givenId, Part.WHOLE, List.of());
     UsageException.check(
         givenPart == null || givenId != null, "--part needs --id, the same for every writer.");
     UsageException.check(!split || givenPart != null, "--split needs --part I/N.");
@@ -135,7 +135,9 @@ final class LoadCommand extends CodingCommand {
     if (ownFiles && out != null) {
       note =
           CommandsNote.leave(
-              out, each -> output.requestOf(givenId, each), output.locationsOf(paths));
+              out,
+              output.requestOf(givenId, Part.WHOLE, paths)::withPart,
+              output.locationsOf(paths));
     }
     try {
       return dryRun || ownFiles ? note : output.begin(givenId, part(), paths);
@@ -196,7 +198,7 @@ final class LoadCommand extends CodingCommand {
                 id == null ? LoadOptions.defaults().id() : id,
                 terms,
                 output.folder(),
-                each -> output.requestOf(givenId, each),
+                output.requestOf(givenId, Part.WHOLE, paths)::withPart,
                 note,
                 this::commit);
           }

@@ -108,12 +108,16 @@ final class OutputOptions {
         "--revision is a whole number from 1, of at most 15 digits.");
   }
 
-  OutputRequest requestOf(@Nullable String id, Part part) {
+  OutputRequest requestOf(@Nullable String id, Part part, List<String> paths) {
     String name = Objects.requireNonNull(command).name();
     checkUsage(name, id);
     Set<OutputRequest.Option> chosen =
         Stream.of(OutputRequest.Option.values()).filter(this::isChosen).collect(Collectors.toSet());
-    return new OutputRequest(name, revisionOf(id), part, chosen);
+    return new OutputRequest(name, revisionOf(id), part, chosen)
+        .withPaths(
+            isFolder()
+                ? locationsOf(paths).stream().map(OutputRequest::digestOf).toList()
+                : List.of());
   }
 
   @Nullable Location folder() {
@@ -122,14 +126,14 @@ final class OutputOptions {
 
   /** Leaves a note in the folder, if there is one. It comes before any reading or connecting. */
   Closeable begin(@Nullable String id, Part part, List<String> paths) {
-    OutputRequest request = requestOf(id, part);
+    OutputRequest request = requestOf(id, part, paths);
     Location place = folder();
     if (place == null) {
       return () -> {};
     }
     folder =
         FolderOutlet.begin(place, request, locationsOf(paths), started(), new SystemScheduler());
-    folder.noteGiven(locationsOf(paths));
+
     return folder;
   }
 

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.manifest;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -37,7 +38,7 @@ public record Note(
   /** Only says which inputs the run has found. */
   public static final int LISTED = -2;
 
-  /** Only says which PATHs the run was given. */
+  /** Only says which PATHs a retry needs, in place of those in the first note. */
   public static final int GIVEN = -3;
 
   /** Says that the folder has a file for each of the run's inputs, so that nobody need wait. */
@@ -48,9 +49,12 @@ public record Note(
    *
    * @param startedMicros when a {@code bitmap} or {@code export} started, by its own clock; or 0
    * @param names of its files below DIR. A {@link #LISTED} note, which anyone may read, has digests
-   *     of them, and a {@link #GIVEN} note has digests of the PATHs.
+   *     of them. A {@link #FIRST} or {@link #GIVEN} note has digests of the PATHs.
+   * @param places in a {@link #LISTED} note, a digest of where each input really is. It is empty
+   *     for a file with no bytes.
    */
-  public record Work(int parts, long startedMicros, List<String> names) {}
+  public record Work(
+      int parts, long startedMicros, List<String> names, Optional<List<String>> places) {}
 
   private static final String LABEL = "[\\w=+@-]{0,64}";
   private static final Pattern NAME =

@@ -8,6 +8,9 @@ import java.util.regex.Pattern;
 public record Part(int index, int count) {
   public static final Part WHOLE = new Part(0, 1);
 
+  /** Of a note that is left before the parts are known. Any part of a retry ends it. */
+  public static final Part UNKNOWN = new Part(0, Integer.MAX_VALUE);
+
   public static Part parse(String text) {
     Matcher numbers = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})").matcher(text);
     if (numbers.matches()) {

@@ -65,11 +65,17 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** Once it has found them. */
   @Nullable Inputs inputs;
 
-  private List<Location> paths = List.of();
+  private final List<Location> paths;
   private boolean isReplay;
 
-  private FolderOutlet(Location folder, OutputRequest given, Instant started, Scheduler scheduler)
+  private FolderOutlet(
+      Location folder,
+      OutputRequest given,
+      List<Location> paths,
+      Instant started,
+      Scheduler scheduler)
       throws IOException {
+    this.paths = paths;
     this.scheduler = scheduler;
     top = new OutputFolder(folder);
     writer = new LogWriter(scheduler, !given.has(NO_SYNC), given.command(), given.has(SOLE_WRITER));
@@ -90,8 +96,11 @@ public final class FolderOutlet implements Outlet, Closeable {
                 request.part().index(),
                 writer.run,
                 foldersMade(found)),
-            request.part().count(),
-            startedMicros,
+            new Note.Work(
+                request.part().count(),
+                startedMicros,
+                request.addsRows() ? request.paths() : List.of(),
+                Optional.empty()),
             found);
     if (isThere && request.has(APPEND)) {
       long floor = top.head().state().floor();
@@ -134,7 +143,7 @@ public final class FolderOutlet implements Outlet, Closeable {
               inputFolders.add(path.real());
             }
             checkOutside(folder, inputFolders);
-            return new FolderOutlet(folder, request, started, scheduler);
+            return new FolderOutlet(folder, request, paths, started, scheduler);
           } catch (IOException e) {
             throw unwritable(folder, e);
           }
@@ -199,22 +208,6 @@ public final class FolderOutlet implements Outlet, Closeable {
     return selection.readBy(Unfinished.writerOf(request.command(), top.location().real()));
   }
 
-  /** Holds a retry to these PATHs, should the run end before it has listed them. */
-  public void noteGiven(List<Location> paths) {
-    this.paths = paths;
-    try {
-      List<String> reals = new ArrayList<>();
-      for (Location path : paths) {
-        reals.add(path.real().toString());
-      }
-      if (request.addsRows()) {
-        despiteInterrupt(notes::writeGiven, reals);
-      }
-    } catch (IOException e) {
-      throw unwritable(e);
-    }
-  }
-
   /** For a run that may not write here, so that no reader is to wait for it. */
   public void withdraw() throws IOException {
     despiteInterrupt(notes::withdraw, writer);
@@ -265,9 +258,12 @@ public final class FolderOutlet implements Outlet, Closeable {
     try {
       if (failure.kind() == PermacodeException.Kind.INVALID
           && inputs == null
+          && !notes.areWithdrawn()
+          && request.addsRows()
+          && request.paths().size() == 1
           && paths.size() == 1
           && Selection.of(paths.getFirst()).expanded().paths().getFirst().status() == null) {
-        despiteInterrupt(Notes::withdrawGiven, notes);
+        despiteInterrupt(Notes::waivePaths, notes);
       }
     } catch (IOException | PermacodeException soARetryNeedsThatPath) {
       failure.addSuppressed(soARetryNeedsThatPath);
@@ -400,7 +396,7 @@ public final class FolderOutlet implements Outlet, Closeable {
       if (isReplay) {
         notes.writeReplay();
       }
-      notes.writeListed(found.files().stream().map(InputFile::name).toList());
+      notes.writeListed(found.files());
     } catch (IOException e) {
       throw unwritable(e);
     }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
@@ -42,24 +43,19 @@ final class Notes {
   private final Set<String> earlierRuns;
 
   private final Map<Note, Optional<Note.Work>> works = new ConcurrentHashMap<>();
-  private List<String> given = List.of();
+
   private Note.@Nullable Work listing;
 
-  /** Writes the first one. */
-  Notes(OutputFolder top, Note first, int parts, long startedMicros, List<Note> found)
-      throws IOException {
+  /** Writes the first one, whose text has the run's PATHs. */
+  Notes(OutputFolder top, Note first, Note.Work work, List<Note> found) throws IOException {
     this.top = top;
     this.first = first;
-    this.parts = parts;
-    this.startedMicros = startedMicros;
+    parts = work.parts();
+    startedMicros = work.startedMicros();
     earlierRuns = runsOf(found);
     top.make(Audience.EVERYONE);
     written.add(new Placed(top, first));
-    if (parts == 1 && startedMicros == 0) {
-      top.write(first);
-    } else {
-      top.write(first, new Note.Work(parts, startedMicros, List.of()), Audience.EVERYONE);
-    }
+    top.write(first, work, Audience.EVERYONE);
   }
 
   static Set<String> runsOf(List<Note> notes) {
@@ -75,22 +71,25 @@ final class Notes {
     write(folder, first.at(depth, serials.incrementAndGet()), audience);
   }
 
-  /** Until it has listed them, only a run with these PATHs can stand in for this one. */
-  void writeGiven(List<String> realPaths) throws IOException {
-    given = writeDigests(Note.GIVEN, realPaths).names();
-  }
-
-  List<String> given() {
-    return given;
-  }
-
-  void withdrawGiven() throws IOException {
-    top.fileOf(first.at(0, Note.GIVEN)).delete();
+  /** Lets a run with any PATHs stand in for this one, which has no input. */
+  void waivePaths() throws IOException {
+    writeWork(first.at(0, Note.GIVEN), naming(List.of()), Audience.EVERYONE);
   }
 
   /** From here on, only a run with all of these inputs can stand in for this one. */
-  void writeListed(List<String> names) throws IOException {
-    listing = writeDigests(Note.LISTED, names);
+  void writeListed(List<InputFile> files) throws IOException {
+    listing =
+        new Note.Work(
+            parts,
+            startedMicros,
+            files.stream().map(file -> Job.digestOf(file.name())).toList(),
+            Optional.of(files.stream().map(Notes::placeOf).toList()));
+    writeWork(first.at(0, Note.LISTED), listing, Audience.EVERYONE);
+  }
+
+  /** A file with no bytes, as a copy that has begun again leaves, stands in for no other. */
+  private static String placeOf(InputFile file) {
+    return file.source().sizeBytes() == 0 ? "" : Job.digestOf(file.real());
   }
 
   /** Readers heed no note that is below their folder's floor. */
@@ -102,21 +101,18 @@ final class Notes {
     write(top, first.at(0, Note.REPLAY), Audience.EVERYONE);
   }
 
-  private Note.Work writeDigests(int serial, List<String> names) throws IOException {
-    Note.Work work =
-        new Note.Work(
-            parts, startedMicros, names.stream().map(name -> Job.digestOf(name)).toList());
-    Note note = first.at(0, serial);
-    written.add(new Placed(top, note));
-    top.write(note, work, Audience.EVERYONE);
-    return work;
-  }
-
   /** Unlike digests, names tell a retry which of the files' partitions have been restated since. */
   void writeNames(List<String> names, Audience audience) throws IOException {
-    Note note = first.at(0, serials.incrementAndGet(), names.size());
+    writeWork(first.at(0, serials.incrementAndGet(), names.size()), naming(names), audience);
+  }
+
+  private Note.Work naming(List<String> names) {
+    return new Note.Work(parts, startedMicros, names, Optional.empty());
+  }
+
+  private void writeWork(Note note, Note.Work work, Audience audience) throws IOException {
     written.add(new Placed(top, note));
-    top.write(note, new Note.Work(parts, startedMicros, names), audience);
+    top.write(note, work, audience);
   }
 
   /**
@@ -128,6 +124,8 @@ final class Notes {
     if (listing != null && awaited == Refusal.Awaited.THE_SAME_INPUTS) {
       top.write(gap.at(0, Note.LISTED), listing, Audience.EVERYONE);
       written.remove(new Placed(top, gap.at(0, Note.LISTED)));
+    } else if (awaited == Refusal.Awaited.ANY_RETRY) {
+      top.write(gap.at(0, Note.GIVEN), naming(List.of()), Audience.EVERYONE);
     }
     top.write(gap);
     top.write(gap.at(0, Note.FAILED));
@@ -152,9 +150,8 @@ final class Notes {
     return work;
   }
 
-  /** The digests of the names of this run's inputs. */
-  List<String> listed() {
-    return listing == null ? List.of() : listing.names();
+  Optional<Note.Work> listing() {
+    return Optional.ofNullable(listing);
   }
 
   /** Whether that run, which has published, is known to have begun after this one. */
@@ -194,7 +191,7 @@ final class Notes {
     if (part == first.part() || part >= parts) {
       return false;
     }
-    // The first note of a run that has no parts is empty.
+    // Up to 0.6.0, the first note of a run that had no parts was empty.
     for (int serial : List.of(Note.FIRST, Note.LISTED)) {
       Note note = ofRun.getFirst().at(0, serial);
       Optional<Note.Work> work = ofRun.contains(note) ? workOf(note) : Optional.empty();

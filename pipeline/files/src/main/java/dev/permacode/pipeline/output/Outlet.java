@@ -17,7 +17,7 @@ public interface Outlet {
   /** The same, and refuses inputs whose outputs would fall on each other or on an input. */
   default void checkApart(Inputs inputs) throws IOException {}
 
-  /** Of input folders with no files. Refuses to sum up to nothing what has been forgotten. */
+  /** Refuses input folders that have no rows only because {@code forget} was run on them. */
   default void checkNotForgotten(Set<Location> folders) throws IOException {
     Forgetting.checkNoneEmptied(folders);
   }

@@ -3,15 +3,24 @@ package dev.permacode.pipeline.output;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 
 /**
  * What a command line says about its output folder.
  *
  * @param foldersOfParts those below DIR that the job's parts have files for, if the command knows
+ * @param paths digests of the real places of the command's PATHs, which its retry needs too
  */
 public record OutputRequest(
-    String command, Revision revision, Part part, Set<Option> options, Set<String> foldersOfParts) {
+    String command,
+    Revision revision,
+    Part part,
+    Set<Option> options,
+    Set<String> foldersOfParts,
+    List<String> paths) {
   public enum Option {
     /** The files need not outlast a power failure. */
     NO_SYNC,
@@ -26,11 +35,28 @@ public record OutputRequest(
   }
 
   public OutputRequest(String command, Revision revision, Part part, Set<Option> options) {
-    this(command, revision, part, options, Set.of());
+    this(command, revision, part, options, Set.of(), List.of());
   }
 
   public OutputRequest withFoldersOfParts(Set<String> folders) {
-    return new OutputRequest(command, revision, part, options, folders);
+    return new OutputRequest(command, revision, part, options, folders, paths);
+  }
+
+  public OutputRequest withPaths(List<String> digests) {
+    return new OutputRequest(command, revision, part, options, foldersOfParts, digests);
+  }
+
+  public OutputRequest withPart(Part other) {
+    return new OutputRequest(command, revision, other, options, foldersOfParts, paths);
+  }
+
+  /** What {@link #paths} has for that PATH. */
+  public static String digestOf(Location path) {
+    try {
+      return Job.digestOf(path.real());
+    } catch (IOException theRunWillSayWhy) {
+      return Job.digestOf(path);
+    }
   }
 
   /** With no id, at the first revision. */
@@ -66,6 +92,6 @@ public record OutputRequest(
 
   OutputRequest at(long number) {
     return new OutputRequest(
-        command, new Revision(revision.id(), number), part, options, foldersOfParts);
+        command, new Revision(revision.id(), number), part, options, foldersOfParts, paths);
   }
 }

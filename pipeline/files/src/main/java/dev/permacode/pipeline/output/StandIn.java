@@ -9,8 +9,10 @@ import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.manifest.Part;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -115,32 +117,31 @@ final class StandIn {
         });
   }
 
-  /**
-   * What that run had and this one lacks, by the most exact of its notes: the names of its files,
-   * or else digests of those, or else digests of its PATHs.
-   */
+  /** What that run had and this one lacks. Its PATHs count only if it never listed its inputs. */
   private Optional<String> differenceFrom(List<Note> ofRun) throws IOException {
     Optional<Note.Work> named = workAmong(ofRun, note -> note.files() > 0);
     Optional<Note.Work> listed = workAmong(ofRun, note -> note.serial() == Note.LISTED);
     Optional<Note.Work> given = workAmong(ofRun, note -> note.serial() == Note.GIVEN);
-    int parts = request.part().count();
-    int partsThen = named.or(() -> listed).or(() -> given).map(Note.Work::parts).orElse(parts);
-    if (partsThen != parts) {
-      return Optional.of("had %,d part%s".formatted(partsThen, partsThen == 1 ? "" : "s"));
-    } else if (named.isPresent()) {
-      List<String> lacking = lacking(named.get().names());
-      return lacking.isEmpty()
-          ? Optional.empty()
-          : Optional.of(
-              "had other inputs (this lacks %s)".formatted(FolderChange.describe(lacking)));
+    if (given.isEmpty()) {
+      given = workAmong(ofRun, note -> note.serial() == Note.FIRST);
+    }
+    int parts =
+        Stream.of(named, listed, given)
+            .flatMap(Optional::stream)
+            .map(Note.Work::parts)
+            .findFirst()
+            .orElse(Part.UNKNOWN.count());
+    if (parts != request.part().count() && parts != Part.UNKNOWN.count()) {
+      return Optional.of("had %,d part%s".formatted(parts, parts == 1 ? "" : "s"));
+    }
+    List<String> lacking = named.isEmpty() ? List.of() : lacking(named.get().names());
+    if (!lacking.isEmpty()) {
+      return Optional.of(
+          "had other inputs (this lacks %s)".formatted(FolderChange.describe(lacking)));
     } else if (listed.isPresent()) {
-      List<String> digests = listed.get().names();
-      Set<String> own = Set.copyOf(notes.listed());
-      long lacking = digests.stream().filter(digest -> !own.contains(digest)).count();
-      return lacking == 0
-          ? Optional.empty()
-          : Optional.of(
-              "had other inputs (this lacks %,d of its %,d)".formatted(lacking, digests.size()));
+      return differenceFrom(listed.get(), named.isPresent());
+    } else if (named.isPresent()) {
+      return Optional.empty();
     } else if (ofRun.stream().anyMatch(note -> note.files() > names.size())) {
       // In 0.5.0 a note had only the number of its run's files.
       return Optional.of("had more inputs");
@@ -150,6 +151,35 @@ final class StandIn {
     return given.filter(it -> !placesRead().containsAll(it.names())).map(_ -> "had other PATHs");
   }
 
+  /** Another hour's files may have the same names, so each must be in the same place too. */
+  private Optional<String> differenceFrom(Note.Work listed, boolean hasItsNames) {
+    Map<String, String> own = notes.listing().map(StandIn::placesByName).orElse(Map.of());
+    Map<String, String> then = placesByName(listed);
+    long lacking =
+        then.entrySet().stream()
+            .filter(
+                input ->
+                    own.containsKey(input.getKey())
+                        ? !input.getValue().isEmpty()
+                            && !input.getValue().equals(own.get(input.getKey()))
+                        : !hasItsNames)
+            .count();
+    return lacking == 0
+        ? Optional.empty()
+        : Optional.of(
+            "had other inputs (this lacks %,d of its %,d)".formatted(lacking, then.size()));
+  }
+
+  /** A listing of 0.6.0 or earlier has no places. */
+  private static Map<String, String> placesByName(Note.Work listed) {
+    Map<String, String> places = new HashMap<>();
+    for (int i = 0; i < listed.names().size(); i++) {
+      places.put(
+          listed.names().get(i), listed.places().isEmpty() ? "" : listed.places().get().get(i));
+    }
+    return places;
+  }
+
   private Optional<Note.Work> workAmong(List<Note> ofRun, Predicate<Note> kind) throws IOException {
     Optional<Note> note = ofRun.stream().filter(kind).findFirst();
     return note.isEmpty() ? Optional.empty() : notes.workOf(note.get());
@@ -157,7 +187,7 @@ final class StandIn {
 
   /** The digests of this run's PATHs, and of all that they lead to. */
   private Set<String> placesRead() {
-    Set<String> places = new HashSet<>(notes.given());
+    Set<String> places = new HashSet<>(request.paths());
     if (inputs != null) {
       inputs.folders().forEach(folder -> places.add(Job.digestOf(folder)));
       inputs.files().forEach(file -> places.add(Job.digestOf(file.real())));

@@ -25,12 +25,9 @@ import org.jspecify.annotations.Nullable;
 public record CommandsNote(@Nullable FolderOutlet outlet) implements Closeable {
   public static final CommandsNote NONE = new CommandsNote(null);
 
-  /** Any part ends the note of a run that had another number of parts, and no run has so many. */
-  private static final Part OF_NO_RUN = new Part(0, Integer.MAX_VALUE);
-
   public static CommandsNote leave(
       Location out, Function<Part, OutputRequest> requests, List<Location> paths) {
-    OutputRequest request = requests.apply(OF_NO_RUN);
+    OutputRequest request = requests.apply(Part.UNKNOWN);
     try {
       Location folder = out.real();
       return folder instanceof LocalFile local && !staysOpenToWorkers(local)

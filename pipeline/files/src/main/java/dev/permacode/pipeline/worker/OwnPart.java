@@ -10,6 +10,7 @@ import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.input.Unfinished;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.OutputRequest;
 import dev.permacode.pipeline.output.Replays;
@@ -76,10 +77,8 @@ final class OwnPart implements LoadTask.Committer {
       Guard roots)
       throws IOException, InterruptedException {
     List<Location> paths = pathsOf(request, roots);
-    try (FolderOutlet outlet = beginOutput(request, paths, roots)) {
-      if (outlet != null) {
-        outlet.noteGiven(paths);
-      }
+    try (FolderOutlet outlet = beginOutput(request, request.part(), paths, roots)) {
+
       Selection files = selectionOf(request, paths);
       Coding coding =
           new Coding(
@@ -104,7 +103,7 @@ final class OwnPart implements LoadTask.Committer {
   }
 
   static WorkerReply noteFailure(WorkerRequest.ReadOwn request, Guard roots) throws IOException {
-    try (var _ = beginOutput(request, pathsOf(request, roots), roots)) {
+    try (var _ = beginOutput(request, Part.UNKNOWN, pathsOf(request, roots), roots)) {
       return new WorkerReply.Done();
     }
   }
@@ -162,13 +161,16 @@ final class OwnPart implements LoadTask.Committer {
   }
 
   private static @Nullable FolderOutlet beginOutput(
-      WorkerRequest.ReadOwn request, List<Location> paths, Guard roots) {
+      WorkerRequest.ReadOwn request, Part part, List<Location> paths, Guard roots) {
     WorkerRequest.OwnOutput output = request.output();
     try {
       return output == null
           ? null
           : FolderOutlet.begin(
-              roots.locate(output.folder()), output.request(), paths, new SystemScheduler());
+              roots.locate(output.folder()),
+              output.request().withPart(part),
+              paths,
+              new SystemScheduler());
     } catch (PermacodeException e) {
       // It has left no note, so the command must keep its own, as for a worker that is down.
       throw new PermacodeException(Kind.UNAVAILABLE, e.getMessage(), e);

@@ -85,6 +85,7 @@ final class ForgettingTest extends OneLake {
   void anEmptiedDayIsClosedWithTheHoursThatLeftNoLog() throws Exception {
     load("a --out out/eu/h0");
     load("b --out out/eu/h1");
+    store.objects.put("/lake/out/eu/.DS_Store", new byte[1]);
     delete("out/eu/h0/");
     delete("out/eu/h1/b.");
     delete("out/eu/h1/_permacode-");

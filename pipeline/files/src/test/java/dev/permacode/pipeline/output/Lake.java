@@ -195,7 +195,7 @@ final class Lake {
       if (!begun.contains(line)) {
         begun.add(line);
       }
-      outlet.noteGiven(List.of(new ObjectStore().at("/" + line.from())));
+
       List<Row> rows = line.rowsOf(run.part);
       int author = begun.indexOf(line);
       if (!line.isBitmap() && !rows.isEmpty()) {

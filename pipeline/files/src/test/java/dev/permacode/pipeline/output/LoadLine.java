@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  *
  * @param out such as {@code out} or {@code out/eu}
  * @param revision that a bitmap's run has taken, or 0 before it has begun
- * @param from the folder of its inputs
+ * @param from the folder of its inputs. A {@code #} and a word may follow, to tell tries apart.
  */
 record LoadLine(
     String out,
@@ -117,7 +117,8 @@ record LoadLine(
     if (overwrites) {
       options.add(OutputRequest.Option.OVERWRITE);
     }
-    return new OutputRequest(command(), new Revision(id, revision), new Part(part, parts), options);
+    return new OutputRequest(command(), new Revision(id, revision), new Part(part, parts), options)
+        .withPaths(List.of(OutputRequest.digestOf(newLanding())));
   }
 
   boolean isBitmap() {
@@ -130,8 +131,12 @@ record LoadLine(
         + (row.name.contains(".") ? "" : ".txt");
   }
 
+  private Location newLanding() {
+    return new ObjectStore().at("/" + from.replaceAll("#.*", ""));
+  }
+
   private Location land(int part) throws IOException {
-    Location landing = new ObjectStore().at("/" + from);
+    Location landing = newLanding();
     for (Row row : rowsOf(part)) {
       var _ = landing.resolve(nameOf(row)).create(Audience.EVERYONE, row.input().getBytes(UTF_8));
     }

@@ -8,6 +8,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -44,11 +45,11 @@ final class NotesTest extends OneLake {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a b c", "a b --from mended", "a b --command encode", "y --revision 2"})
+  @ValueSource(strings = {"a b c", "a b --command encode", "y --revision 2"})
   void aRerunNeedsAllThatWasListedOrTheNextRevision(String rerun) throws IOException {
     stallAfter("a b", "names .*/log").actor.kill();
     for (String fewer :
-        List.of("a", "z", "a z", "y z", "y z --from late", "y z --command encode")) {
+        List.of("a", "z", "a z", "y z", "a b --from late", "y z --command encode")) {
       assertThat(lake.alone(LoadLine.of(fewer)))
           .contains("other inputs", "--revision 2", "permacode forget");
     }
@@ -73,8 +74,7 @@ final class NotesTest extends OneLake {
   @ValueSource(strings = {"there", "there absent", "absent gone"})
   void aRunThatFailsWhileItListsIsHeldToItsPaths(String paths) throws IOException {
     assertThat(lake.at("there/_temporary/a.txt").create(Audience.EVERYONE, new byte[1])).isTrue();
-    try (FolderOutlet outlet = begin("a")) {
-      outlet.noteGiven(Stream.of(paths.split(" ")).map(lake::at).toList());
+    try (FolderOutlet outlet = beginWith(paths)) {
       outlet.failedWith(PermacodeException.invalid("It can't be listed."));
     }
     assertThat(lake.alone(LoadLine.of("a"))).contains("other PATHs", "--revision 2");
@@ -85,12 +85,34 @@ final class NotesTest extends OneLake {
   void beforeItHasListedThemARunIsKnownByItsPaths() throws IOException {
     stallAfter("a b", "list .*/out").actor.kill();
     assertThat(lake.alone(LoadLine.of("z --from late"))).contains("other PATHs");
-    try (FolderOutlet outlet = begin("a b")) {
-      outlet.noteGiven(List.of(lake.at("misspelt")));
+    try (FolderOutlet outlet = beginWith("misspelt")) {
       outlet.failedWith(PermacodeException.invalid("There is no such file."));
     }
     load("a b");
     assertHolds("a b");
+  }
+
+  @Test
+  void itIsSoFromItsFirstNoteOn() throws IOException {
+    stallAfter("a b", "create .*/open/.*").actor.kill();
+    assertThat(lake.alone(LoadLine.of("a --from fewer"))).contains("other PATHs");
+    load("a b");
+    assertHolds("a b");
+  }
+
+  @Test
+  void theNextHoursFilesAreNoRetryThoughTheyHaveTheSameNames() throws IOException {
+    failAtCommit("a b --from hour7");
+    assertThat(lake.alone(LoadLine.of("a b --from hour8"))).contains("lacks 2 of its 2");
+    load("a b=y --from hour7");
+    assertHolds("a b=y");
+  }
+
+  private FolderOutlet beginWith(String paths) {
+    List<Location> given = Stream.of(paths.split(" ")).map(lake::at).toList();
+    OutputRequest request =
+        OutputRequest.of("load").withPaths(given.stream().map(OutputRequest::digestOf).toList());
+    return FolderOutlet.begin(lake.at("out"), request, given, new SystemScheduler());
   }
 
   private FolderOutlet begin(String line) {
@@ -134,12 +156,13 @@ final class NotesTest extends OneLake {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aRetryWithFewerPartsEndsTheNotesOfAll(int parts) throws IOException {
+  void aRevisionWithFewerPartsEndsTheNotesOfAll(int parts) throws IOException {
     for (Lake.Run part : lake.start(LoadLine.of("a b --id h --parts 3"))) {
       stallAfter(part.actor, "create .*/open/.*");
       part.actor.kill();
     }
-    load("a b --id h --parts " + parts);
+    assertThat(lake.alone(LoadLine.of("a b --id h --parts " + parts))).contains("had 3 parts");
+    load("a b --id h --revision 2 --parts " + parts);
     assertHolds("a b");
   }
 
@@ -201,13 +224,6 @@ final class NotesTest extends OneLake {
   }
 
   @Test
-  void aPartThatHadListedItsInputsMayFindThemElsewhere() throws IOException {
-    killOnceListed("a b c d --id h --parts 2");
-    load("a b c d --id h --parts 2 --from elsewhere");
-    assertHolds("a b c d");
-  }
-
-  @Test
   void aRunThatStartedBesideAnotherNeedsItsFilesOnceThatHasBegunToPublish() throws IOException {
     load("us/a");
     Lake.Run second = stallAfter("b us/a", "names .*/open");
@@ -234,10 +250,10 @@ final class NotesTest extends OneLake {
   void partsThatNeverListedTheirInputsAreMadeGoodOnlyWithTheirPaths() throws IOException {
     for (int part = 0; part < 2; part++) {
       Lake.Run run = lake.start(LoadLine.of("a b --id h --parts 2 --from p" + part), part);
-      stallAfter(run.actor, "create .*/open/.*_-[23]_.*");
+      stallAfter(run.actor, "create .*/open/.*");
       run.actor.kill();
     }
-    store.objects.keySet().removeIf(key -> key.contains("_-2_"));
+
     assertThat(lake.alone(LoadLine.of("a --id h --from p0"))).contains("had 2 parts");
     assertThat(lake.alone(LoadLine.of("a b --id h --parts 2 --from moved")))
         .contains("other PATHs", "--revision 2");

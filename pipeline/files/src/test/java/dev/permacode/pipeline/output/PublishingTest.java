@@ -203,7 +203,7 @@ final class PublishingTest extends OneLake {
 
   @Test
   void aStalledPartOfALoadWithNoIdLeavesItsRetrysManifest() throws IOException {
-    LoadLine line = LoadLine.of("a b --parts 2 --from first");
+    LoadLine line = LoadLine.of("a b --parts 2 --from in#first");
     Lake.Run other = lake.start(line, 1);
     var _ = other.actor.step(1_000);
     Lake.Run stalled = lake.start(line, 0);
@@ -212,7 +212,7 @@ final class PublishingTest extends OneLake {
     }
     stalled.actor.pause();
     assertThat(finish(other)).isEmpty();
-    load("a b --parts 2 --from second");
+    load("a b --parts 2 --from in#second");
     assertThat(finish(stalled)).isEmpty();
     assertHolds("a b");
   }

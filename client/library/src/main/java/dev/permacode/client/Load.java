@@ -12,6 +12,7 @@ import dev.permacode.client.values.Intake;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.PhaseLog;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Head;
@@ -270,6 +271,7 @@ public final class Load implements AutoCloseable {
     participation.announceSending(
         options.parts() == 1 ? Optional.of(waves.keepToTouchedShards()) : Optional.empty());
     waves.sendLastWave(true);
+    PhaseLog.ended("offer", waves.rows());
     sent = run.withLookups(read);
     enlist(receipts, sent);
     return sent;
@@ -503,6 +505,7 @@ public final class Load implements AutoCloseable {
   private void endPhase(String name) {
     phases.merge(name, scheduler.since(phaseStartNanos), Duration::plus);
     phaseStartNanos = scheduler.nanoTime();
+    PhaseLog.ended(name, waves.rows());
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.Prepared;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.PhaseLog;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
@@ -237,6 +238,7 @@ public record LoadTask(
       long startNanos = System.nanoTime();
       invalidList = coder.writeCodes(out, origins);
       phases.put("write", since(startNanos));
+      PhaseLog.ended("write");
     }
     boolean replayed =
         loads.all().values().stream().allMatch(Load::wasCommittedByAnother)

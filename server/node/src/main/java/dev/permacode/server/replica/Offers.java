@@ -1,6 +1,7 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.PhaseLog;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Head;
@@ -91,6 +92,7 @@ final class Offers {
   private int turns;
   private boolean gathering;
   private long arrivals;
+  private long searched;
 
   /** So many of the oldest queues have had their gathering. */
   private int gathered;
@@ -243,6 +245,10 @@ final class Offers {
     synchronized (this) {
       group.forEach(piece -> unanswered.remove(piece.name(), piece));
       searching.remove(group.getFirst().target());
+      searched += weight;
+      if (unanswered.isEmpty()) {
+        PhaseLog.ended("search", searched);
+      }
     }
     return weight;
   }

@@ -2,6 +2,7 @@ package dev.permacode.server.replica;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.PhaseLog;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.NodeRequest;
@@ -142,6 +143,7 @@ final class StagingPass {
     try {
       machine.heap().awaitRoomForSlabs();
       boolean hasWritten = writeFile(_ -> true, this::startAll);
+      PhaseLog.ended("stage");
       if (hasWritten && !spare.isEmpty()) {
         hasUnreportedFile = true;
         load.news.raise();

@@ -109,6 +109,7 @@ A page describes the product as it was when the page was written, so its names a
 - [What is left of the aged hours](aged-hours.md)
 - [The hour's fixed cost on many machines, and small loads](hour-at-scale.md)
 - [The hour on many warm workers](many-workers.md)
+- [Where the hour's time goes](where-the-time-goes.md)
 - [What the fixes after the third release cost the hour](cost-of-the-fixes.md)
 - [Upgrading from each release](release-check.md)
 

@@ -27,6 +27,7 @@ import dev.permacode.bench.scenario.Scale;
 import dev.permacode.bench.scenario.SmallFiles;
 import dev.permacode.bench.scenario.SmallLoads;
 import dev.permacode.bench.scenario.Spark;
+import dev.permacode.bench.scenario.Timeline;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,6 +58,7 @@ import picocli.CommandLine.ScopeType;
       InStore.class,
       SmallFiles.class,
       OnWorkers.class,
+      Timeline.class,
       DirtyHours.class,
       Gateway.class,
       Memory.class,
@@ -66,7 +68,8 @@ import picocli.CommandLine.ScopeType;
       Generate.class,
       Check.class,
       Read.class,
-      Tally.class
+      Tally.class,
+      MergeTimelines.class
     })
 public final class Bench {
   @Option(

@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.Credential;
 import java.io.File;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -147,31 +148,52 @@ public record Cluster(
   public void startWorkers(String rootOption, int coresEach, String memory) throws IOException {
     List<String> cores = Proc.allowedCores();
     int count = Math.max(1, cores.size() / coresEach);
+    List<ProcessHandle> workers = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       String own =
           String.join(",", cores.subList(i * cores.size() / count, (i + 1) * cores.size() / count));
-      List<String> command =
-          new ArrayList<>(
-              List.of(
-                  "taskset",
-                  "-c",
-                  own,
-                  launcher.toString(),
-                  "worker",
-                  "--of=" + folder,
-                  "--cluster=" + address(),
-                  rootOption,
-                  "--memory=" + memory));
-      credential()
-          .ifPresent(file -> command.add("--credential=" + file.resolveSibling("node.pem")));
-      Process worker =
-          new ProcessBuilder(command)
-              .redirectErrorStream(true)
-              .redirectOutput(folder.resolve("worker-" + i + ".log").toFile())
-              .start();
-      Files.writeString(folder.resolve("worker-" + i + ".pid"), Long.toString(worker.pid()));
+      workers.add(launchOn(own, "worker-" + i, workerArguments(List.of(rootOption), memory), ""));
     }
-    awaitStatus("complete with its workers", status -> status.path("workers").size() >= count);
+    awaitWorkers(count, workers);
+  }
+
+  List<String> workerArguments(List<String> rootOptions, String memory) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("worker", "--of=" + folder, "--cluster=" + address(), "--memory=" + memory));
+    arguments.addAll(rootOptions);
+    credential()
+        .ifPresent(file -> arguments.add("--credential=" + file.resolveSibling("node.pem")));
+    return arguments;
+  }
+
+  /**
+   * Starts a process on those cores. Its log and pid file take the name, so it ends with the rest.
+   */
+  ProcessHandle launchOn(String cores, String name, List<String> arguments, String javaOptions)
+      throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder("taskset", "-c", cores, launcher.toString())
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log(name).toFile()));
+    builder.command().addAll(arguments);
+    builder
+        .environment()
+        .merge("PERMACODE_JAVA_OPTS", javaOptions, (old, more) -> old + " " + more);
+    Process process = builder.start();
+    Files.writeString(folder.resolve(name + ".pid"), Long.toString(process.pid()));
+    return process.toHandle();
+  }
+
+  Path log(String name) {
+    return folder.resolve(name + ".log");
+  }
+
+  /** Gives up if one of the processes that were just launched ends. */
+  void awaitWorkers(int count, List<ProcessHandle> launched) throws IOException {
+    awaitStatus(
+        "complete with its workers", status -> status.path("workers").size() >= count, launched);
   }
 
   /** The process, if it runs. An old pid file may name a stranger, so check its command. */
@@ -246,9 +268,15 @@ public record Cluster(
   }
 
   private JsonNode awaitStatus(String what, Predicate<JsonNode> wanted) throws IOException {
+    return awaitStatus(what, wanted, List.of());
+  }
+
+  private JsonNode awaitStatus(String what, Predicate<JsonNode> wanted, List<ProcessHandle> needed)
+      throws IOException {
     long start = System.nanoTime();
     String last = "";
-    while (Meter.secondsSince(start) < LONGEST_WAIT_SECONDS) {
+    while (Meter.secondsSince(start) < LONGEST_WAIT_SECONDS
+        && needed.stream().allMatch(ProcessHandle::isAlive)) {
       try {
         JsonNode status = run("status");
         if (wanted.test(status)) {

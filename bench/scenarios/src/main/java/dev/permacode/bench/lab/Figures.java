@@ -54,7 +54,7 @@ public final class Figures {
     return result;
   }
 
-  Map<String, Double> asMap() {
+  public Map<String, Double> asMap() {
     return values;
   }
 

@@ -115,6 +115,11 @@ public final class Lab implements Closeable {
     return state.version();
   }
 
+  /** The strings of the first load. */
+  public long baseSize() {
+    return state.baseSize();
+  }
+
   public Traffic traffic() {
     return traffic;
   }
@@ -183,6 +188,11 @@ public final class Lab implements Closeable {
     return measured;
   }
 
+  /** Waits for the upkeep that the last load left. */
+  public void awaitIdleNodes() throws IOException {
+    measure(() -> true);
+  }
+
   /** Starts the cluster of a kept folder, which must be where the last run left it. */
   public void resume() throws IOException {
     clearScratch();
@@ -210,7 +220,7 @@ public final class Lab implements Closeable {
     check(base, load.result());
   }
 
-  private void create(String name) throws IOException {
+  public void create(String name) throws IOException {
     cluster.run(
         "create",
         name,

@@ -29,7 +29,7 @@ public final class LabOptions {
   @Option(names = "--seed", description = "Default: 1.")
   private @Nullable Long seed;
 
-  @Option(names = "--nodes", description = "Default: 3.")
+  @Option(names = "--nodes", description = "Default: 3, or for timeline as many as fit.")
   private @Nullable Integer nodes;
 
   @Option(names = "--files", description = "Of each input. Default: ${DEFAULT-VALUE}.")
@@ -69,6 +69,13 @@ public final class LabOptions {
   @Option(names = "--load-arg", paramLabel = "<word>", description = "Passed on to later loads.")
   List<String> loadArguments = new ArrayList<>();
 
+  private int defaultNodes = 3;
+
+  /** For a benchmark whose cluster has another size unless {@code --nodes} is given. */
+  public void defaultToNodes(int count) {
+    defaultNodes = count;
+  }
+
   State freshState() {
     double chosenScale = requireNonNullElse(scale, 1.0);
     long strings = requireNonNullElse(baseSize, Traffic.defaultBaseSize(chosenScale));
@@ -79,7 +86,7 @@ public final class LabOptions {
         requireNonNullElse(workload, Workload.STANDARD),
         requireNonNullElse(seed, 1L),
         chosenScale,
-        requireNonNullElse(nodes, 3),
+        requireNonNullElse(nodes, defaultNodes),
         strings,
         0,
         0,

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What Linux tells of a process. */
-final class Proc {
+public final class Proc {
   private static final double TICKS_A_SECOND = 100;
 
   private Proc() {}
@@ -40,7 +40,7 @@ final class Proc {
   }
 
   /** A field of /proc/PID/io, such as read_bytes; 0 once the process has ended. */
-  static long diskBytes(ProcessHandle process, String field) {
+  public static long diskBytes(ProcessHandle process, String field) {
     return number(process, "io", field);
   }
 
@@ -86,7 +86,7 @@ final class Proc {
   }
 
   /** The numbers of those that this process may run on. */
-  static List<String> allowedCores() throws IOException {
+  public static List<String> allowedCores() throws IOException {
     String mask =
         Files.readString(Path.of("/proc/self/status"))
             .replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");

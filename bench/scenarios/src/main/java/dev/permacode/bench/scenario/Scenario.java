@@ -23,6 +23,9 @@ abstract class Scenario implements Callable<Integer> {
   /** Adds its rows to the report, and returns the summary. */
   abstract String run(Lab lab, Report report) throws IOException;
 
+  /** Sets the defaults in which this benchmark differs from the others. */
+  void adjust(LabOptions options) throws IOException {}
+
   void prepare(Lab lab, Report report) throws IOException {
     if (lab.isBuilt()) {
       lab.resume();
@@ -36,6 +39,7 @@ abstract class Scenario implements Callable<Integer> {
   public final Integer call() throws IOException {
     Report report = new Report(spec.commandLine().getOut(), spec.commandLine().getErr(), json);
     String summary;
+    adjust(options);
     try (Lab lab = new Lab(options)) {
       try {
         prepare(lab, report);

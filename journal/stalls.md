@@ -23,6 +23,22 @@ While a search runs, only its reads count now (`LongSearchTest`).
 
 A first test slowed the disks to 1.3 KB a second, and still had a strike. That one was right: the node had gone 30 s without ending a read.
 
+## A straggler is judged by its reads
+
+The new queues only changed the order of events, but `SlowDisksTest` then failed on seeds 2, 6 and 8. The first guess was the change to the search's count above, and the same seeds failed without it.
+Seeds 24 and 25 failed too, so the twenty had passed by luck. `Stragglers` took a node's pace from the strings of the steps that had ended. Steps that share a disk end in clumps, and the first ones
+have few strings and read a whole shard. So a disk at half the speed was struck, and a hung one that was nearly done was struck seconds late.
+
+Nodes now report the bytes that their disk has read while they had the load's work. The rest takes as many bytes as the finished nodes needed, at this node's recent rate.
+
+| Four of that test's cases: late, ten times slower, hung, and a small load | Seeds that fail |
+|---|---|
+| By the steps that have ended | 3 of 20, and 2 of the next 25 |
+| By reads, with running steps as half done | 1 of 20 |
+| **By reads, which also tell how far the running steps are** | 0 of 45 |
+
+The old estimate stays for loads that hardly read, and for a node that reads over four times more or less than the others. Without that, a node with everything cached would look hung.
+
 ## The lead goes to a voter that reaches the witness
 
 A leader handed over only if it was the one voter in trouble, so a zone with two of five voters kept the lead.

@@ -78,7 +78,8 @@ final class Balancer {
         word.building(),
         word.serving() - word.toBuild(),
         end - deliveredAtNanos.get(),
-        end - last.changedAtNanos);
+        end - last.changedAtNanos,
+        0);
   }
 
   /** Call it often. */

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +27,12 @@ final class Stragglers {
 
   /** A count that has stood still for so long has stopped, even with nothing to compare it with. */
   private static final long STOPPED_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** With less read for each string, most pages are cached, and reads say little of the work. */
+  private static final int LEAST_BYTES_EACH = 64;
+
+  /** A node that reads so many times more or less than the others has other things cached. */
+  private static final int MOST_TIMES_READ = 4;
 
   /**
    * One node's counts for a load: of strings to search for, and of segments to build.
@@ -57,6 +64,9 @@ final class Stragglers {
   private final long pauseNanos;
   private final double stringsPerShard;
 
+  /** What the nodes that have finished have read for each string. */
+  private final double bytesEach;
+
   private Stragglers(Routing routing, Map<Integer, Counts> counts, boolean reading, long pause) {
     this.routing = routing;
     this.counts = counts;
@@ -71,6 +81,13 @@ final class Stragglers {
             .average()
             .orElse(0);
     this.stringsPerShard = reading ? 2 * offered : offered;
+    this.bytesEach =
+        counts.values().stream()
+            .map(Counts::searches)
+            .filter(it -> it.isIdle() && it.done() > 0)
+            .mapToDouble(it -> (double) it.bytesRead() / (double) it.done())
+            .average()
+            .orElse(0);
   }
 
   /**
@@ -148,8 +165,38 @@ final class Stragglers {
     Work builds = of(node).builds;
     double toCome =
         Math.max(0, stringsPerShard * shardsOf(node).size() - (double) searches.total());
-    return (toCome + left(searches)) * Math.max(nanosEach(searches), nanosEachLately(of(node)))
-        + left(builds) * nanosEach(builds);
+    double searching =
+        nanosToRead(node, toCome)
+            .orElseGet(
+                () ->
+                    (toCome + left(searches))
+                        * Math.max(nanosEach(searches), nanosEachLately(of(node))));
+    return searching + left(builds) * nanosEach(builds);
+  }
+
+  /**
+   * How long the node's disk needs, at its recent rate, to read as much for each string as the
+   * finished nodes did. Reads end all the time, whereas steps end in clumps and show a pace badly.
+   * There is nothing if those nodes hardly read, or this one needs far more or far less.
+   */
+  private OptionalDouble nanosToRead(int node, double toCome) {
+    Work now = of(node).searches;
+    Work halfway = of(node).halfway;
+    long nanos = now.busyNanos() - halfway.busyNanos();
+    double usualSoFar = bytesEach * (double) (now.done() + now.running());
+    double usualLately = bytesEach * (double) (now.done() - halfway.done());
+    double lately = (double) Math.max(1, now.bytesRead() - halfway.bytesRead());
+    if (bytesEach < LEAST_BYTES_EACH
+        || MOST_TIMES_READ * lately < usualLately
+        || nanos <= pauseNanos
+        || (double) now.bytesRead() > MOST_TIMES_READ * usualSoFar) {
+      return OptionalDouble.empty();
+    }
+    double runningBytes = bytesEach * (double) now.running();
+    double bytesLeft =
+        bytesEach * (toCome + (double) now.waiting())
+            + Math.clamp(usualSoFar - (double) now.bytesRead(), runningBytes / 4, runningBytes);
+    return OptionalDouble.of(bytesLeft * (double) nanos / lately);
   }
 
   /** What one more shard would cost the node. */

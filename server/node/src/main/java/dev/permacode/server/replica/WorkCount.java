@@ -15,6 +15,8 @@ final class WorkCount {
   private long done;
   private long busyNanos;
   private long changedAtNanos;
+  private long bytesRead;
+  private long diskBytesAtChange;
 
   WorkCount(Scheduler scheduler, Cache cache) {
     this.cache = cache;
@@ -49,6 +51,9 @@ final class WorkCount {
     if (waiting + running == 0 || moreWaiting <= 0) {
       busyNanos += sinceChange();
       changedAtNanos = scheduler.nanoTime();
+      long diskBytes = cache.bytesRead();
+      bytesRead += readSinceChange(diskBytes);
+      diskBytesAtChange = diskBytes;
     }
     waiting += moreWaiting;
     running += moreRunning;
@@ -59,10 +64,20 @@ final class WorkCount {
     return waiting + running == 0 ? 0 : scheduler.nanoTime() - changedAtNanos;
   }
 
+  private long readSinceChange(long diskBytes) {
+    return waiting + running == 0 ? 0 : diskBytes - diskBytesAtChange;
+  }
+
   synchronized Work read() {
     long since = sinceChange();
     // A step that still reads is moving, however long ago it began.
     long stillNanos = running > 0 ? steps.oldestNanos() : since;
-    return new Work(waiting, running, done, busyNanos + since, stillNanos);
+    return new Work(
+        waiting,
+        running,
+        done,
+        busyNanos + since,
+        stillNanos,
+        bytesRead + readSinceChange(cache.bytesRead()));
   }
 }

@@ -33,7 +33,7 @@ class StragglersTest {
   }
 
   private void searching(int node, int waiting, int running, int done, int busy, int still) {
-    Work work = new Work(waiting, running, done, busy * SECOND, still * SECOND);
+    Work work = new Work(waiting, running, done, busy * SECOND, still * SECOND, 0);
     counts.put(node, new Counts(work, Work.NONE, Work.NONE));
   }
 
@@ -54,10 +54,33 @@ class StragglersTest {
   @Test
   void aNodeThatHasSlowedIsJudgedByItsLaterPace() {
     searching(5, 700, 100, 800, 5, 1);
-    Work halfway = new Work(800, 100, 700, 2 * SECOND, 0);
+    Work halfway = new Work(800, 100, 700, 2 * SECOND, 0, 0);
     counts.compute(
         5, (_, its) -> new Counts(Objects.requireNonNull(its).searches(), Work.NONE, halfway));
     assertThat(straggler(false)).containsExactly(5);
+  }
+
+  /** The others have read 1,000 bytes for each string. Few of this node's steps have ended. */
+  private void reading(int doneHalfway, int done, long bytesHalfway, long bytes) {
+    counts.replaceAll(
+        (_, _) -> new Counts(new Work(0, 0, 1600, 5 * SECOND, 0, 1_600_000), Work.NONE, Work.NONE));
+    Work halfway = new Work(1100 - doneHalfway, 500, doneHalfway, 2 * SECOND, 0, bytesHalfway);
+    counts.put(
+        5, new Counts(new Work(1100 - done, 500, done, 5 * SECOND, 0, bytes), Work.NONE, halfway));
+  }
+
+  @Test
+  void aNodeIsJudgedByWhatItsDiskReadsAndNotByWhenItsStepsEnd() {
+    reading(300, 300, 300_000, 800_000);
+    assertThat(straggler(false)).isEmpty();
+    reading(1000, 1000, 1_200_000, 1_200_000);
+    assertThat(straggler(false)).containsExactly(5);
+  }
+
+  @Test
+  void aNodeThatGetsOnWithoutReadingIsNotTakenForHung() {
+    reading(300, 800, 0, 0);
+    assertThat(straggler(false)).isEmpty();
   }
 
   @Test

@@ -308,6 +308,11 @@ public final class Cache {
     files.incrementAndGet();
   }
 
+  /** From the disk, since the start. */
+  public long bytesRead() {
+    return queue.bytesRead();
+  }
+
   public Usage usage() {
     long capacity = (long) pages.capacity() * PAGE_BYTES;
     long unused = (long) pages.room(Tier.SPARE) * PAGE_BYTES;

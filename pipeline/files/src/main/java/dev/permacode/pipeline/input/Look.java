@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.core.TableSigns;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -60,12 +61,17 @@ final class Look {
   private void refuseTables() throws IOException {
     for (Search search : searches) {
       for (Search.Found file : search.files) {
-        boolean isListed = outputs.listingOf(file.location()) != null;
-        for (Location alias :
-            file.status() == null ? List.<Location>of() : outputs.aliasesOf(file.location())) {
-          tables.refuseFile(alias);
-          if (!isListed) {
-            Tables.refuseByName(alias);
+        List<Location> aliases =
+            file.status() == null ? List.of() : outputs.aliasesOf(file.location());
+        boolean isInASearchedFolder = !search.folders.isEmpty() && aliases.size() == 1;
+        for (Location alias : aliases) {
+          if (!isInASearchedFolder) {
+            tables.refuseFile(alias);
+          }
+          TableSigns.Sign sign = TableSigns.inFileName(alias.name()).orElse(null);
+          // An output keeps its input's name, whatever that was.
+          if (sign != null && outputs.listingOf(file.location()) == null) {
+            throw Tables.refusalByName(alias, sign);
           }
         }
       }

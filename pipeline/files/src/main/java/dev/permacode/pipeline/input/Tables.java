@@ -47,14 +47,10 @@ final class Tables {
     }
   }
 
-  /** Of a file that no manifest lists. An output keeps its input's name, whatever that was. */
-  static void refuseByName(Location file) {
-    TableSigns.Sign sign = TableSigns.inFileName(file.name()).orElse(null);
-    if (sign != null) {
-      throw PermacodeException.invalid(
-          "%s is a file of %s, as its name shows. %s"
-              .formatted(file, sign.table(), TableSigns.refusal()));
-    }
+  static PermacodeException refusalByName(Location file, TableSigns.Sign sign) {
+    return PermacodeException.invalid(
+        "%s is a file of %s, as its name shows. %s"
+            .formatted(file, sign.table(), TableSigns.refusal()));
   }
 
   /** Of a PATH, which a shell may have found among a table's entries, or of a folder above one. */

@@ -87,7 +87,7 @@ final class HistoryTest extends Workbench {
 
   @Test
   void aCommandThatHasSeenMoreRefusesARestoredCluster() throws Exception {
-    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
+    try (TestCluster cluster = TestCluster.thatLosesItsWitness()) {
       create(cluster, new Model(), "--replicas", 1);
       cluster.stop().succeeded();
       inFolderOf(cluster, "cp -a node-0 copy");
@@ -113,7 +113,7 @@ final class HistoryTest extends Workbench {
 
   @Test
   void anOutputFolderKnowsOfALostVersionUnderAnyName() throws Exception {
-    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
+    try (TestCluster cluster = TestCluster.thatLosesItsWitness()) {
       create(cluster, new Model(), "--replicas", 1);
       cluster.stop().succeeded();
       inFolderOf(cluster, "cp -a node-0 copy");
@@ -136,7 +136,7 @@ final class HistoryTest extends Workbench {
 
   @Test
   void aLoadOfOwnFilesNotesAndHeedsWhatTheCommandHasSeen() throws Exception {
-    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
+    try (TestCluster cluster = TestCluster.thatLosesItsWitness()) {
       create(cluster, new Model(), "--replicas", 1);
       cluster.stop().succeeded();
       inFolderOf(cluster, "cp -a node-0 copy");
@@ -197,7 +197,7 @@ final class HistoryTest extends Workbench {
 
   @Test
   void norDoesItVouchForARestoreThatLacksAWholeDictionary() throws Exception {
-    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
+    try (TestCluster cluster = TestCluster.thatLosesItsWitness()) {
       create(cluster, new Model(), "--replicas", 1);
       cluster.stop().succeeded();
       inFolderOf(cluster, "cp -a node-0 copy");

@@ -98,7 +98,9 @@ class WitnessOptionTest {
       assertThat(load(cluster.address(), "apple").succeeded().out()).isEqualTo("1\n");
 
       cluster.stop().succeeded();
-      cluster.start("--witness", "none").failed(1, "is not this cluster's", "--nothing-lost");
+      cluster
+          .start("--witness", Files.createDirectory(folder.resolve("another")))
+          .failed(1, "is not this cluster's", "--nothing-lost");
       cli.run("resume", "--nothing-lost").succeeded();
       assertThat(load(cluster.address(), "banana").succeeded().out()).isEqualTo("2\n");
     }
@@ -164,11 +166,13 @@ class WitnessOptionTest {
   }
 
   @Test
-  void aNodeRefusesToDoWithoutOneUnasked() throws Exception {
+  void aNodeRefusesToDoWithoutOne() throws Exception {
     Cli cli = Cli.in(folder);
     String open = "0.0.0.0:" + Ports.reserve();
     cli.run("node", "--data", "n", "--listen", open, "--seeds", open, "--insecure")
-        .failed(2, "--witness DIR", "--witness none");
+        .failed(2, "--witness DIR");
+    cli.run(node("n"), "--witness", "none").failed(2, "needs a witness", "--witness DIR");
+    cli.with("PERMACODE_WITNESS", "none").run(node("n")).failed(2, "needs a witness");
     cli.run(node("n"), "--witness", "n/witness").failed(2, "restored along with");
     cli.with("PERMACODE_WITNESS", "n").run(node("n")).failed(2, "restored along with");
     cli.run(node("n"), "--witness", "ftp://lake/witness").failed(1, "ftp://lake/witness");

@@ -20,11 +20,10 @@ import picocli.CommandLine.Option;
 /** Where a cluster writes down how far it is, so that a restore of its disks shows. */
 final class WitnessOption {
   static final String NAME = "--witness";
-  private static final String NONE = "none";
 
   @Option(
       names = NAME,
-      paramLabel = "DIR|URL|none",
+      paramLabel = "DIR|URL",
       description =
           "Storage that all nodes share, and that no restore of their disks touches. Default:"
               + " $PERMACODE_WITNESS, or on loopback the user's state folder.")
@@ -34,8 +33,11 @@ final class WitnessOption {
   Optional<String> outside(Path data) throws IOException {
     UsageException.check(!"".equals(place), "--witness is empty.");
     String given = place != null ? place : System.getenv().getOrDefault("PERMACODE_WITNESS", "");
-    if (given.isEmpty() || given.equals(NONE)) {
-      return Optional.of(given).filter(NONE::equals);
+    UsageException.check(
+        !given.equals("none"),
+        "Every cluster needs a witness, so 'none' is no longer taken. Give every node --witness DIR or URL: storage that all of them share, and that no restore of their disks touches. A cluster that had none takes it up at its next start. See docs/history.md.");
+    if (given.isEmpty()) {
+      return Optional.empty();
     }
     Location location = Locations.of(given);
     if (!(location instanceof LocalFile)) {
@@ -53,13 +55,10 @@ final class WitnessOption {
       UsageException.check(
           listen.getAddress().isLoopbackAddress(),
           "Give --witness DIR or URL: storage that all nodes share, and that no restore of their"
-              + " disks touches. Or say --witness none, and then such a restore can give a code"
-              + " again. See docs/history.md.");
+              + " disks touches. See docs/history.md.");
       return LoopbackWitness.of(firstSeed, data);
     }
-    if (given.get().equals(NONE)) {
-      return Witness.NONE;
-    }
+
     Location folder = Locations.of(given.get());
     return Witness.named(
         new LocationStore(

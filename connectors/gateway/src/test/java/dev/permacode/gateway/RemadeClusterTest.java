@@ -31,8 +31,8 @@ final class RemadeClusterTest {
 
   @Test
   void aGatewayFindsADictionaryThatIsMadeAgainAfterARestore() throws Exception {
-    // A witness would stop the restored cluster, and refuse the new dictionary.
-    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
+    // A witness that lasted would stop the restored cluster, and refuse the new dictionary.
+    try (TestCluster cluster = TestCluster.thatLosesItsWitness()) {
       Cli cli = cluster.cli(folder);
       cluster.stop().succeeded();
       cli.launchedBy("cp", "-a").run(cluster.folder(), "copy").succeeded();

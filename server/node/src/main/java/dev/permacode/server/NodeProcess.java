@@ -45,10 +45,6 @@ public final class NodeProcess implements AutoCloseable {
 
   private NodeProcess() {}
 
-  public static NodeProcess start(Path folder, NodeOptions options) {
-    return start(folder, options, PortSecurity.LOOPBACK_ONLY, Witness.NONE);
-  }
-
   /** Starts a node that keeps all of its state in the folder, and returns once it listens. */
   public static NodeProcess start(
       Path folder, NodeOptions options, PortSecurity security, Witness witness) {

@@ -17,7 +17,6 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.witness.Witness;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -122,7 +121,7 @@ class CatalogServiceTest {
             (_, _) -> CompletableFuture.failedFuture(PermacodeException.unavailable("")),
             catalog,
             new SoloConsensus(SELF, catalog),
-            Witness.NONE)) {
+            new WitnessInMemory().open())) {
       assertThatThrownBy(() -> joinFromTheOriginal(service, new Address("original", 1)))
           .hasMessageContaining("another cluster");
       assertThatThrownBy(() -> joinFromTheOriginal(service, SELF))
@@ -161,6 +160,6 @@ class CatalogServiceTest {
         (_, _) -> new CompletableFuture<>(),
         new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new Budget(0))),
         log,
-        Witness.NONE);
+        new WitnessInMemory().open());
   }
 }

@@ -74,7 +74,7 @@ class MissedRenameTest implements Transport, Caller {
       assertThat(describe(id)).isNotInstanceOf(Reply.Failure.class);
 
       isCutOff = true;
-      WitnessFiles files = witness.files().orElseThrow();
+      WitnessFiles files = witness.files();
       Reached renamed = files.read(0, 0).reached().getFirst().withRenames(1);
       Reply reply;
       do {

@@ -26,7 +26,6 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.net.NettyTransport;
-import dev.permacode.server.witness.Witness;
 import dev.permacode.testkit.Ports;
 import dev.permacode.testkit.Rights;
 import java.lang.reflect.Array;
@@ -75,7 +74,10 @@ class PermissionsTest {
     NodeOptions options = NodeOptions.defaults(at, List.of(new Address(at.host(), at.port() + 1)));
     try (var _ =
             NodeProcess.start(
-                folder, options, PortSecurity.tls(authority.issue(Role.NODE)), Witness.NONE);
+                folder,
+                options,
+                PortSecurity.tls(authority.issue(Role.NODE)),
+                new WitnessInMemory().open());
         NettyTransport client = new NettyTransport(1, authority.issue(role))) {
       List<String> letThrough = new ArrayList<>();
       for (Class<?> type : kinds(Request.class).filter(not(Forward.class::equals)).toList()) {

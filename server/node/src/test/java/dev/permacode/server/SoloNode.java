@@ -8,7 +8,6 @@ import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.env.Transport;
-import dev.permacode.server.witness.Witness;
 import dev.permacode.storage.DirectDisk;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,7 +38,7 @@ final class SoloNode implements Transport, AutoCloseable {
             scheduler,
             this,
             disk,
-            Witness.NONE,
+            new WitnessInMemory().open(),
             machine -> new SoloConsensus(ADDRESS, machine));
     node.start();
   }

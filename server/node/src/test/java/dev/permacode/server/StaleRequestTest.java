@@ -9,7 +9,6 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.Codec;
-import dev.permacode.server.witness.Witness;
 import dev.permacode.testkit.InlineScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,7 +37,7 @@ class StaleRequestTest extends InlineScheduler {
             this,
             (_, _) -> CompletableFuture.completedFuture(identified),
             new LocalDisk(folder),
-            Witness.NONE,
+            new WitnessInMemory().open(),
             machine -> new SoloConsensus(address, machine))) {
 
       CompletableFuture<byte[]> reply =

@@ -198,12 +198,12 @@ final class Simulation {
     if (chance.oneIn(4)) {
       AlterDrill.run(workload);
     }
-    if (cluster.settings.hasWitness() && chance.oneIn(3)) {
+    if (cluster.settings.witnessLasts() && chance.oneIn(3)) {
       HistoriesDrill.run(workload);
     }
     if (chance.oneIn(8) && cluster.ledger.latest() > 0) {
       AmnesiaDrill.run(workload, nemesis::echo);
-    } else if (cluster.settings.hasWitness() && chance.oneIn(4) && cluster.ledger.latest() > 0) {
+    } else if (cluster.settings.witnessLasts() && chance.oneIn(4) && cluster.ledger.latest() > 0) {
       SnapshotDrill.run(workload, nemesis::echo);
     }
   }

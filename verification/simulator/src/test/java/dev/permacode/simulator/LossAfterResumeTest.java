@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** With no witness, every voter goes back to just after a resume. */
+/** The witness is lost, and every voter goes back to just after a resume. */
 class LossAfterResumeTest extends OperatedCluster {
   LossAfterResumeTest() {
     super(new Scene(1, 3, 3, 1, 1 << 30, false));

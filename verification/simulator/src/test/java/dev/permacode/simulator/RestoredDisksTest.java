@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredDisksTest {
   private static final Duration A_WHILE = Duration.ofSeconds(10);
 
-  @Parameter boolean hasWitness;
+  @Parameter boolean witnessLasts;
 
   /** Each step goes by the nodes' numbers, and each command by a client that remembers nothing. */
   private final class Story {
@@ -38,7 +38,7 @@ class RestoredDisksTest {
     long confirmed;
 
     Story(int nodes, int voters) {
-      scene = new Scene(1, nodes, voters, 1, 1 << 30, hasWitness);
+      scene = new Scene(1, nodes, voters, 1, 1 << 30, witnessLasts);
       scene.world.allowLoggedErrors(true);
       load();
       scene.world.runFor(A_WHILE);
@@ -122,7 +122,7 @@ class RestoredDisksTest {
       Dictionary dictionary = stranger.open();
       CompletableFuture<Long> latest =
           scene.finish(stranger.start(_ -> dictionary.latest().version()));
-      if (hasWitness) {
+      if (witnessLasts) {
         assertThat(latest.exceptionNow())
             .isInstanceOfSatisfying(
                 PermacodeException.class,
@@ -227,9 +227,9 @@ class RestoredDisksTest {
     List.of(0, 1, 2).forEach(seed -> story.node(seed).stopWith(Drive.Image.EMPTY));
     story.start(0, 1, 2);
     assertThat(story.scene.new Client().call(Permacode::initUnlessKnown).isPresent())
-        .isEqualTo(hasWitness);
+        .isEqualTo(witnessLasts);
     story.scene.world.runFor(A_WHILE);
-    assertThat(story.scene.cluster.leader().isEmpty()).isEqualTo(hasWitness);
+    assertThat(story.scene.cluster.leader().isEmpty()).isEqualTo(witnessLasts);
   }
 
   /** The four see just what they would if the fifth had lost its disk before the outage ended. */

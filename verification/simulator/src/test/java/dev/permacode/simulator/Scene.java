@@ -96,8 +96,8 @@ final class Scene {
     this(seed, nodes, voters, shards, memoryBytes, false);
   }
 
-  Scene(long seed, int nodes, int voters, int shards, long memoryBytes, boolean hasWitness) {
-    this(seed, nodes, voters, shards, memoryBytes, hasWitness, NEVER);
+  Scene(long seed, int nodes, int voters, int shards, long memoryBytes, boolean witnessLasts) {
+    this(seed, nodes, voters, shards, memoryBytes, witnessLasts, NEVER);
   }
 
   Scene(
@@ -106,7 +106,7 @@ final class Scene {
       int voters,
       int shards,
       long memoryBytes,
-      boolean hasWitness,
+      boolean witnessLasts,
       Duration repairAfter) {
     this(
         seed,
@@ -122,7 +122,7 @@ final class Scene {
             repairAfter,
             LIMIT,
             NEVER,
-            hasWitness));
+            witnessLasts));
   }
 
   Scene(long seed, Settings settings) {

@@ -21,8 +21,8 @@ class UnseenRestoresTest {
     final List<Drive.Image> old;
     final Map<String, byte[]> oldWitness;
 
-    Story(boolean hasWitness) {
-      super(new Scene(1, 4, 3, 1, 1 << 30, hasWitness));
+    Story(boolean witnessLasts) {
+      super(new Scene(1, 4, 3, 1, 1 << 30, witnessLasts));
       load(IDS, "apple");
       scene.world.runFor(A_WHILE);
       old = scene.copyDisks();

@@ -439,7 +439,7 @@ class WitnessMemoryTest extends OperatedCluster {
     finishMovingInAfterCode2(this, "lost");
   }
 
-  /** With no witness: imports code 1, takes a step, and goes on from a backup. */
+  /** With a witness that doesn't last: imports code 1, takes a step, and goes on from a backup. */
   private OperatedCluster restoredAfterAnImportAnd(Consumer<OperatedCluster> step) {
     OperatedCluster bare = new OperatedCluster(new Scene(1, 3, 1, 1, 1 << 30, false)) {};
     bare.backup = backup;

@@ -9,6 +9,7 @@ import java.util.List;
 /** Real nodes, started by {@code cluster start} in a temporary folder. */
 public final class TestCluster implements AutoCloseable {
   private final Path folder;
+  private boolean losesWitness;
 
   /** Makes only the folder. */
   public TestCluster() throws IOException {
@@ -29,13 +30,24 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** One node, whose default witness is a new one at each start. So no restore shows by it. */
+  public static TestCluster thatLosesItsWitness() throws Exception {
+    TestCluster cluster = of(1);
+    cluster.losesWitness = true;
+    return cluster;
+  }
+
   /** The first of 19 ports that no other test uses. */
   public static int ports() {
     return Ports.reserve();
   }
 
   public Result start(Object... options) throws Exception {
-    return Cli.in(folder).run("cluster", "start", "--dir", folder, List.of(options));
+    Cli cli =
+        losesWitness
+            ? Cli.in(folder).with("XDG_STATE_HOME", Files.createTempDirectory(folder, "state"))
+            : Cli.in(folder);
+    return cli.run("cluster", "start", "--dir", folder, List.of(options));
   }
 
   public Result stop() throws Exception {

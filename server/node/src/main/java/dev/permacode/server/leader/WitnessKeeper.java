@@ -91,12 +91,8 @@ final class WitnessKeeper {
     this.news = new Signal(office.scheduler);
   }
 
-  boolean isUnused() {
-    return witness.isNone() && catalog.witness() == 0;
-  }
-
   void run() {
-    while (office.isHeld() && !isUnused()) {
+    while (office.isHeld()) {
       long request = requests.get();
       serve(request);
       Deadline pause =
@@ -209,7 +205,7 @@ final class WitnessKeeper {
   }
 
   boolean isLongAway() {
-    return !isUnused() && away.filter(Deadline::passed).isPresent();
+    return away.filter(Deadline::passed).isPresent();
   }
 
   boolean cannotWrite() {
@@ -226,7 +222,7 @@ final class WitnessKeeper {
 
   /** No request waits for a witness that is known to be in trouble. */
   private boolean await(BooleanSupplier condition) {
-    if (isUnused() || condition.getAsBoolean()) {
+    if (condition.getAsBoolean()) {
       return true;
     } else if (!hangs()) {
       hurry();
@@ -255,7 +251,7 @@ final class WitnessKeeper {
 
   /** Whether each dictionary is stopped, or is known to lack nothing that the witness has. */
   boolean hasVouched() {
-    return isUnused() || records.isPresent();
+    return records.isPresent();
   }
 
   /** Returns once the dictionary is stopped, or is known to lack nothing that the witness has. */
@@ -312,7 +308,7 @@ final class WitnessKeeper {
   /** Returns only if the version can't be lost unnoticed. */
   void confirm(long dictionary, long version) {
     requireRecordOf(dictionary, version);
-    if (!isUnused() && !has(dictionary, version)) {
+    if (!has(dictionary, version)) {
       catalog.refuseIfClosed(dictionary);
       throw PermacodeException.unavailable("The dictionary was resumed just then.");
     }
@@ -343,9 +339,7 @@ final class WitnessKeeper {
 
   /** Holds the catalog against the witness afresh. Returns whether that is missing. */
   boolean checkIfMissing() {
-    if (isUnused()) {
-      return false;
-    }
+
     Outcome outcome = check();
     if (outcome.state() == WitnessState.DOWN) {
       throw PermacodeException.unavailable(outcome.trouble());
@@ -367,8 +361,8 @@ final class WitnessKeeper {
   Incarnations incarnationsBesides(DictionarySpec spec) {
 
     Incarnations all = Incarnations.besides(spec, round.carried(), catalog.topology().dropped());
-    WitnessFiles files = witness.files().orElse(null);
-    if (files != null && catalog.restoredRule(spec.id()).isPresent()) {
+    if (catalog.restoredRule(spec.id()).isPresent()) {
+      WitnessFiles files = witness.files();
       long own = office.consensus.identity();
       for (WitnessFiles.Contents each : files.ofStrangers(own, witness.originOf(catalog))) {
         files
@@ -387,9 +381,9 @@ final class WitnessKeeper {
   long newestErasure(DictionarySpec spec, boolean isFreshRestore) {
     List<WitnessEntry.Reached> witnessed = new ArrayList<>(round.carried());
     witnessed.addAll(round.successors());
-    WitnessFiles files = witness.files().orElse(null);
-    if (files != null && isFreshRestore) {
-      files
+    if (isFreshRestore) {
+      witness
+          .files()
           .ofStrangers(office.consensus.identity(), witness.originOf(catalog))
           .forEach(each -> witnessed.addAll(each.reached()));
     }
@@ -405,7 +399,7 @@ final class WitnessKeeper {
   }
 
   private boolean hasTried() {
-    return isUnused() || last.request() > 0;
+    return last.request() > 0;
   }
 
   private List<DictionarySpec> lackingErasures() {
@@ -432,9 +426,7 @@ final class WitnessKeeper {
 
   /** Tries the witness first, since an idle leader doesn't. */
   ClusterStatus addTo(Supplier<ClusterStatus> status) {
-    if (isUnused()) {
-      return status.get();
-    }
+
     Outcome outcome = check();
     ClusterStatus all = status.get().withWitness(outcome.state(), outcome.trouble());
     return round

@@ -42,7 +42,7 @@ final class WitnessRound {
   private final Sightings sightings;
   private final Witness witness;
   private final Standing standing;
-  private final Optional<WitnessFiles> place;
+  private final WitnessFiles files;
 
   private final LateWrites lateWrites = new LateWrites();
   private final Set<Long> missed = new HashSet<>();
@@ -66,7 +66,7 @@ final class WitnessRound {
     this.sightings = sightings;
     this.witness = witness;
     this.standing = new Standing(catalog);
-    this.place = witness.files();
+    this.files = witness.files();
   }
 
   /**
@@ -74,10 +74,7 @@ final class WitnessRound {
    * the witness has of the catalog's history, as soon as that is safe.
    */
   boolean run(Consumer<Map<Long, Reached>> tell) {
-    if (place.isEmpty()) {
-      return false;
-    }
-    WitnessFiles files = place.get();
+
     long cluster = office.consensus.identity();
     long identity = catalog.witness();
     long origin = witness.originOf(catalog);

@@ -32,10 +32,10 @@ public final class Tidings {
   /** Ends with the first word of the leader or the witness. The node's disk may be an old one. */
   private volatile Deadline firstWord;
 
-  Tidings(Scheduler scheduler, boolean hasWitness) {
+  Tidings(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.nextPulse = new Deadline(scheduler, Duration.ZERO);
-    this.firstWord = new Deadline(scheduler, hasWitness ? SILENCE : Duration.ZERO);
+    this.firstWord = new Deadline(scheduler, SILENCE);
   }
 
   void notePulse(NodeRequest.Pulse pulse) {

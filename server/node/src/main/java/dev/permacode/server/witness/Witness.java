@@ -3,21 +3,18 @@ package dev.permacode.server.witness;
 import dev.permacode.server.catalog.Catalog;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A place that no restore of the cluster's disks touches. A restore of every disk looks like a
  * power cut from within, so the leader writes there how far the catalog is before it tells anyone.
  */
 public final class Witness {
-  /** The operator's standing word that no disk goes back unnoticed. */
-  public static final Witness NONE = new Witness(null, false, () -> false);
 
-  private final @Nullable WitnessStore store;
+  private final WitnessStore store;
   private final boolean isNamed;
   private final BooleanSupplier knowsACluster;
 
-  private Witness(@Nullable WitnessStore store, boolean isNamed, BooleanSupplier knowsACluster) {
+  private Witness(WitnessStore store, boolean isNamed, BooleanSupplier knowsACluster) {
     this.store = store;
     this.isNamed = isNamed;
     this.knowsACluster = knowsACluster;
@@ -42,13 +39,9 @@ public final class Witness {
     return isNamed ? catalog.origin() : 0;
   }
 
-  public boolean isNone() {
-    return store == null;
-  }
-
   /** Why a cluster may have been here, which may yet run. It follows the witness's name. */
   public Optional<String> doubtOnFounding() {
-    if (isNamed && store != null && !store.exists()) {
+    if (isNamed && !store.exists()) {
       return Optional.of(
           "is not there, so it can't tell whether it knows a cluster. Mount it, or make that folder if it is new, and run this again");
     }
@@ -56,12 +49,12 @@ public final class Witness {
   }
 
   /** For one task at a time. */
-  public Optional<WitnessFiles> files() {
-    return Optional.ofNullable(store).map(WitnessFiles::new);
+  public WitnessFiles files() {
+    return new WitnessFiles(store);
   }
 
   @Override
   public String toString() {
-    return store == null ? "'none'" : store.toString();
+    return store.toString();
   }
 }

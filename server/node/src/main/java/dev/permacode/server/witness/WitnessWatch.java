@@ -63,14 +63,14 @@ public final class WitnessWatch {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.consensus = consensus;
-    this.tidings = new Tidings(scheduler, !witness.isNone());
+    this.tidings = new Tidings(scheduler);
     this.standing = new Standing(catalog);
     this.expected = new Deadline(scheduler, Duration.ZERO);
   }
 
   public void run(BooleanSupplier isClosed) {
-    WitnessFiles files = witness.files().orElse(null);
-    while (files != null && !isClosed.getAsBoolean()) {
+    WitnessFiles files = witness.files();
+    while (!isClosed.getAsBoolean()) {
       try {
         if ((consensus.rejoined() || consensus.holdsCommitted()) && isDue()) {
           reading = Optional.of(new Deadline(scheduler, PATIENCE));
@@ -136,7 +136,7 @@ public final class WitnessWatch {
 
   /** With no leader: refuses a resume for the codes in the witness, as a leader would. */
   public void check(CatalogRequest.Resume word, DictionarySpec spec) {
-    List<Reached> records = witness.files().map(this::readAfresh).orElse(List.of());
+    List<Reached> records = readAfresh(witness.files());
     Fork fork = standing.forks(records).get(spec.id());
     if (fork != null) {
       throw PermacodeException.invalid(fork.advice());
@@ -194,8 +194,7 @@ public final class WitnessWatch {
 
   /** Whether this voter has seen that the version can't be lost unnoticed. */
   public boolean hasSeen(long dictionary, long version) {
-    return witness.isNone()
-        || (version <= lastSeen.getOrDefault(dictionary, -1L) && !isOverruled(dictionary, version));
+    return version <= lastSeen.getOrDefault(dictionary, -1L) && !isOverruled(dictionary, version);
   }
 
   /** Whether the version was given up by a resume that this voter has missed. */

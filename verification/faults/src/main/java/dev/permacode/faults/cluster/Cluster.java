@@ -137,7 +137,7 @@ public final class Cluster implements Closeable {
    * on the one that is wiped.
    */
   public Cluster copyWithout(Node wiped, Path home) throws IOException {
-    Set<Feature> kept = EnumSet.of(Feature.TLS, Feature.RELAYS, Feature.NO_WITNESS);
+    Set<Feature> kept = EnumSet.of(Feature.TLS, Feature.RELAYS, Feature.LOST_WITNESS);
     kept.retainAll(features);
     Cluster copy =
         new Cluster(
@@ -164,7 +164,7 @@ public final class Cluster implements Closeable {
     return copy;
   }
 
-  private Path witness() {
+  public Path witness() {
     return folder.resolve("witness");
   }
 
@@ -208,14 +208,16 @@ public final class Cluster implements Closeable {
             "--listen=" + network.address(index),
             "--http=" + network.sidePort(index, 1),
             "--seeds=" + addresses(),
-            "--witness="
-                + (has(Feature.NO_WITNESS)
-                    ? "none"
-                    : inStoreOr(Files.createDirectories(witness()))),
             "--memory=256m",
             "--repair-after=" + repairAfter.toSeconds(),
             "--abandon-after=4",
             "--scrub-every=20");
+    Files.createDirectories(witness());
+    if (has(Feature.LOST_WITNESS)) {
+      command.environment().put("XDG_STATE_HOME", witness().toString());
+    } else {
+      command.command().add("--witness=" + inStoreOr(witness()));
+    }
     FailingCalls disk = new FailingCalls(Path.of(home + ".orders"));
     if (has(Feature.FAILING_CALLS)) {
       command.environment().putAll(disk.environment(home));

@@ -35,8 +35,11 @@ public enum Feature {
   LATE_MESSAGES,
   /** The nodes' disk calls can be failed. */
   FAILING_CALLS,
-  /** No witness, so that a restore shows only by what nodes remember, or not at all. */
-  NO_WITNESS,
+  /**
+   * A default witness that is lost in each restore, which so shows only by what nodes remember, or
+   * not at all.
+   */
+  LOST_WITNESS,
   /** Whenever status and verify say that all is well, a cold start checks that it is. */
   COLD_STARTS
 }

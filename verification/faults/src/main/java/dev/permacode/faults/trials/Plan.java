@@ -6,7 +6,7 @@ import static dev.permacode.faults.cluster.Feature.FAILING_CALLS;
 import static dev.permacode.faults.cluster.Feature.GATEWAY;
 import static dev.permacode.faults.cluster.Feature.LARGE_LOADS;
 import static dev.permacode.faults.cluster.Feature.LATE_MESSAGES;
-import static dev.permacode.faults.cluster.Feature.NO_WITNESS;
+import static dev.permacode.faults.cluster.Feature.LOST_WITNESS;
 import static dev.permacode.faults.cluster.Feature.OUTPUTS;
 import static dev.permacode.faults.cluster.Feature.RELAYS;
 import static dev.permacode.faults.cluster.Feature.SPELLINGS;
@@ -123,11 +123,11 @@ public record Plan(
             Restores.of(Loss.CATALOGS),
             GATEWAY,
             OUTPUTS,
-            NO_WITNESS),
+            LOST_WITNESS),
         new Plan("resume-lost-majority", 3, NEVER, Restores.of(Loss.MAJORITY), GATEWAY, OUTPUTS),
         new Plan("resume-restored", 5, NEVER, Restores.of(Loss.FOLDERS), GATEWAY, OUTPUTS),
         new Plan(
-            "forks", 3, NEVER, Restores.of(Loss.FOLDERS_UNNOTICED), GATEWAY, OUTPUTS, NO_WITNESS),
+            "forks", 3, NEVER, Restores.of(Loss.FOLDERS_UNNOTICED), GATEWAY, OUTPUTS, LOST_WITNESS),
         new Plan("spellings", 3, NEVER, Nemesis.of(100), SPELLINGS, OUTPUTS));
   }
 

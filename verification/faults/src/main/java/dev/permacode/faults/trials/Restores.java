@@ -7,6 +7,7 @@ import dev.permacode.faults.clients.Library;
 import dev.permacode.faults.clients.Reader;
 import dev.permacode.faults.clients.Subject;
 import dev.permacode.faults.clients.Waits;
+import dev.permacode.faults.cluster.Feature;
 import dev.permacode.faults.cluster.Folders;
 import dev.permacode.faults.cluster.Node;
 import java.io.IOException;
@@ -133,6 +134,9 @@ final class Restores {
   private void restore() throws IOException {
     trial.recorder.fault("lose versions for good", loss);
     trial.cluster.killAll();
+    if (trial.cluster.has(Feature.LOST_WITNESS)) {
+      Folders.delete(trial.cluster.witness());
+    }
     Node survivor = trial.anyOf(nodes);
     for (Node node : nodes) {
       if (loss == Loss.MAJORITY && !node.equals(survivor)) {

@@ -41,7 +41,7 @@ public final class ToldOnlyOnceWitnessed extends Check {
   }
 
   private boolean isWatched(long dictionary) {
-    return cluster.settings.hasWitness() && !cluster.truth.isFrozen() && is(dictionary);
+    return !cluster.truth.isFrozen() && is(dictionary);
   }
 
   private void note(long dictionary, long version) {
@@ -53,8 +53,8 @@ public final class ToldOnlyOnceWitnessed extends Check {
     }
   }
 
-  /** With a witness, a commit counts for readers from when anyone has been told of it. */
+  /** A commit counts for readers from when anyone has been told of it. */
   public long latestOwed() {
-    return cluster.settings.hasWitness() ? newestTold : ledger.latest();
+    return newestTold;
   }
 }

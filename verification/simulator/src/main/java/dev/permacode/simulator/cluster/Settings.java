@@ -4,7 +4,12 @@ import dev.permacode.core.protocol.Tree;
 import dev.permacode.simulator.world.Chance;
 import java.time.Duration;
 
-/** The shape of one run's cluster and dictionary. Small numbers make rare cases common. */
+/**
+ * The shape of one run's cluster and dictionary. Small numbers make rare cases common.
+ *
+ * @param witnessLasts false for a default witness that each new leader finds empty, so that only
+ *     the nodes' own evidence can show a loss
+ */
 public record Settings(
     int nodes,
     int seeds,
@@ -17,9 +22,9 @@ public record Settings(
     Duration repairAfter,
     Duration abandonAfter,
     Duration scrubEvery,
-    boolean hasWitness) {
+    boolean witnessLasts) {
 
-  /** With no witness, so that only the nodes' own evidence can show a loss. */
+  /** With a witness that doesn't last. */
   public Settings(
       int nodes,
       int seeds,

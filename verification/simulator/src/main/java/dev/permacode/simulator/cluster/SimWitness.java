@@ -8,12 +8,16 @@ import dev.permacode.server.witness.WitnessStore;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Storage outside the cluster. Its calls take time, and promise no more than they must. */
 public final class SimWitness {
@@ -38,6 +42,7 @@ public final class SimWitness {
   private final Set<String> readOnlyOn = new TreeSet<>();
   private final SortedMap<String, Duration> distances = new TreeMap<>();
   private final Set<String> unreadable = new TreeSet<>();
+  private final List<WitnessEntry> forgotten = new ArrayList<>();
   private boolean cutsOffWriters;
   private int writes;
   private Duration delay = Duration.ZERO;
@@ -103,11 +108,15 @@ public final class SimWitness {
     return writes;
   }
 
-  /** The newest version of any dictionary that it tells of. */
-  public long newestVersion(long of) {
+  private Stream<WitnessEntry> entries() {
     return files.entrySet().stream()
         .filter(file -> file.getKey().endsWith(".entry"))
-        .map(file -> Frame.decode(WitnessEntry.class, file.getValue(), file.getKey()))
+        .map(file -> Frame.decode(WitnessEntry.class, file.getValue(), file.getKey()));
+  }
+
+  /** The newest version of the dictionary that it tells of, or told of until it was emptied. */
+  public long newestVersion(long of) {
+    return Stream.concat(entries(), forgotten.stream())
         .flatMap(entry -> entry.dictionaries().stream())
         .filter(reached -> reached.dictionary() == of)
         .mapToLong(dictionary -> dictionary.head().version())
@@ -115,8 +124,20 @@ public final class SimWitness {
         .orElse(0);
   }
 
-  public WitnessStore seenBy(SimProcess process) {
+  /** It is emptied whenever {@code emptiedInTerm} first gives another term than 0 and the last. */
+  public WitnessStore seenBy(SimProcess process, LongSupplier emptiedInTerm) {
     return new WitnessStore() {
+      private long lastEmptied;
+
+      private void emptyIfDue() {
+        long term = emptiedInTerm.getAsLong();
+        if (term != 0 && term != lastEmptied) {
+          lastEmptied = term;
+          entries().forEach(forgotten::add);
+          files.clear();
+        }
+      }
+
       private SortedMap<String, byte[]> inSight() {
         return health == Health.UNMOUNTED || unmountedOn.contains(process.host())
             ? underTheMount
@@ -137,6 +158,7 @@ public final class SimWitness {
 
       @Override
       public Set<String> names() {
+        emptyIfDue();
         travel();
         Set<String> names = new TreeSet<>(inSight().keySet());
         travel();

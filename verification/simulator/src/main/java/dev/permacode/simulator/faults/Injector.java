@@ -92,9 +92,13 @@ final class Injector {
             yield () -> cluster.hosts().forEach(Host::startIfDown);
           }
           case WITNESS_OUTAGE -> {
-            cluster.coverage.reachIf(cluster.settings.hasWitness(), Case.WITNESS_OUT_OF_REACH);
+            cluster.coverage.reach(Case.WITNESS_OUT_OF_REACH);
+            // A default witness is on the nodes' own machine, and so is never unmounted.
             cluster.witness.setHealth(
-                chance.pick(List.of(Health.FAILING, Health.HANGING, Health.UNMOUNTED)));
+                chance.pick(
+                    cluster.settings.witnessLasts()
+                        ? List.of(Health.FAILING, Health.HANGING, Health.UNMOUNTED)
+                        : List.of(Health.FAILING, Health.HANGING)));
             yield () -> cluster.witness.setHealth(Health.SOUND);
           }
           case DISK_HARM -> diskHarm.strike();

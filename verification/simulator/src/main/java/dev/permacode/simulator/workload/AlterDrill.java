@@ -128,7 +128,7 @@ public final class AlterDrill {
       backup.forEach((address, disk) -> cluster.host(address.host()).orElseThrow().stopWith(disk));
       cluster.hosts().forEach(Host::startIfDown);
       coverage.reachIf(confirmed.isPresent() && changedKind, Case.ALTER_LOST_IN_A_RESTORE);
-      if (cluster.settings.hasWitness()) {
+      if (cluster.settings.witnessLasts()) {
         resume(confirmed.isPresent() && changedKind);
       }
       confirmed = Optional.empty();

@@ -68,7 +68,7 @@ public final class HistoriesDrill {
     cluster.world.allowLoggedErrors(true);
   }
 
-  /** On a new cluster with the same settings, which must have a witness. */
+  /** On a new cluster with the same settings, whose witness must last. */
   public static void run(Workload workload) {
     new HistoriesDrill(workload.cluster).play();
   }

@@ -1,0 +1,46 @@
+package dev.permacode.server;
+
+import dev.permacode.server.witness.Witness;
+import dev.permacode.server.witness.WitnessStore;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The files of a default witness, for nodes inside the test's JVM. */
+final class WitnessInMemory implements WitnessStore {
+  private final Map<String, byte[]> files = new ConcurrentHashMap<>();
+
+  Witness open() {
+    return Witness.byDefault(this, () -> false);
+  }
+
+  void empty() {
+    files.clear();
+  }
+
+  @Override
+  public Set<String> names() {
+    return Set.copyOf(files.keySet());
+  }
+
+  @Override
+  public Optional<byte[]> read(String name) {
+    return Optional.ofNullable(files.get(name));
+  }
+
+  @Override
+  public void create(String name, byte[] bytes) {
+    files.putIfAbsent(name, bytes);
+  }
+
+  @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public String toString() {
+    return "in memory";
+  }
+}

@@ -17,7 +17,6 @@ _BATCH_BYTES = 1 << 20
 _LEAST_BYTES_TO_SPREAD = 8 << 20
 _LONGEST_PAUSE_SECONDS = 2.0
 _SILENCE_MILLIS = 20_000
-_LACKING_RIGHTS = ("role", "only for these dictionaries", "--no-decode")
 
 
 @cache
@@ -107,9 +106,8 @@ def _let_malloc_keep_buffers() -> None:
 
 
 def _is_refusal(error: Error) -> bool:
-    # Rights are checked before the load, but a credential can also expire after it.
-    lacks_right = isinstance(error, Denied) and any(it in str(error) for it in _LACKING_RIGHTS)
-    return lacks_right or isinstance(error, Refused | NotFound)
+    """The gateway gives these only before a commit, and the status UNKNOWN after it."""
+    return isinstance(error, Refused | NotFound | Denied)
 
 
 def _halved(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:

@@ -36,7 +36,7 @@ public final class PermacodeException extends RuntimeException {
     /** The cluster found that its catalog lost history, and commits nothing more. */
     @Tag(9)
     HALTED,
-    /** The load may have committed. Running it again with the same id settles it. */
+    /** The load or change may have taken effect. Running it again, with a load's id, settles it. */
     @Tag(10)
     OUTCOME_UNKNOWN,
     /** A file or a message comes from a later release. */
@@ -54,14 +54,32 @@ public final class PermacodeException extends RuntimeException {
   }
 
   private final Kind kind;
+  private final boolean isAfterChange;
 
   public PermacodeException(Kind kind, String message) {
     this(kind, message, null);
   }
 
   public PermacodeException(Kind kind, String message, @Nullable Throwable cause) {
+    this(kind, message, cause, false);
+  }
+
+  private PermacodeException(
+      Kind kind, String message, @Nullable Throwable cause, boolean isAfterChange) {
     super(message, cause);
     this.kind = kind;
+    this.isAfterChange = isAfterChange;
+  }
+
+  /**
+   * For Permacode's own modules: the same failure, once the request's change may have been made.
+   */
+  public PermacodeException afterChange() {
+    return new PermacodeException(kind, getMessage(), this, true);
+  }
+
+  public boolean isAfterChange() {
+    return isAfterChange;
   }
 
   public static PermacodeException invalid(String message) {

@@ -1,7 +1,6 @@
 package dev.permacode.client.routing;
 
 import dev.permacode.client.ClientOptions;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Deadline;
@@ -27,27 +26,8 @@ public record ClientContext(
     ClientOptions options,
     int fanOut) {
 
-  /** A change that gets no answer is not withdrawn, so its outcome is unknown. */
   public <R extends Reply> R ask(CatalogRequest<R> request) {
-    try {
-      return catalog.call(request, options.timeout());
-    } catch (PermacodeException e) {
-      boolean isChange =
-          request instanceof CatalogRequest.Create
-              || request instanceof CatalogRequest.Alter
-              || request instanceof CatalogRequest.Rename
-              || request instanceof CatalogRequest.Drop
-              || request instanceof CatalogRequest.Erase
-              || request instanceof CatalogRequest.Drain;
-      if (isChange && e.kind() == PermacodeException.Kind.UNAVAILABLE) {
-        throw new PermacodeException(
-            PermacodeException.Kind.OUTCOME_UNKNOWN,
-            "The change may have taken effect, or may yet. Run it again to settle that. "
-                + e.getMessage(),
-            e);
-      }
-      throw e;
-    }
+    return catalog.call(request, options.timeout());
   }
 
   /** By its id, so any voter can tell. */

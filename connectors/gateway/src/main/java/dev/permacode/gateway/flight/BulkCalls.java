@@ -116,11 +116,14 @@ public final class BulkCalls {
       }
       streams.checkCommitAsked();
       LoadResult result = load.commit();
-      streams.sendSchema(
-          ColumnWriter.codeSchema(result.mark(), dictionaries.report(request, result)));
-      if (request.options().wantCodes()) {
-        rows.sendCodes(streams::sendBatch);
-      }
+      answerCommitted(
+          () -> {
+            streams.sendSchema(
+                ColumnWriter.codeSchema(result.mark(), dictionaries.report(request, result)));
+            if (request.options().wantCodes()) {
+              rows.sendCodes(streams::sendBatch);
+            }
+          });
     }
   }
 
@@ -129,9 +132,26 @@ public final class BulkCalls {
     Strings values = readFew(column(streams, BulkCalls::refuseCodes));
     streams.checkCommitAsked();
     Assigned assigned = assigners.getOrAssign(caller, request, values, turn);
-    streams.sendSchema(
-        ColumnWriter.codeSchema(assigned.mark(), dictionaries.report(request, assigned)));
-    streams.sendBatch(ColumnWriter.batch(assigned.codes()));
+    answerCommitted(
+        () -> {
+          streams.sendSchema(
+              ColumnWriter.codeSchema(assigned.mark(), dictionaries.report(request, assigned)));
+          streams.sendBatch(ColumnWriter.batch(assigned.codes()));
+        });
+  }
+
+  /** No failure after a commit may pass for a refusal, as that of an expired credential would. */
+  private static void answerCommitted(Runnable answer) {
+    try {
+      answer.run();
+    } catch (PermacodeException failure) {
+      throw failure.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN
+          ? failure
+          : new PermacodeException(
+              PermacodeException.Kind.OUTCOME_UNKNOWN,
+              "The load is committed, but its answer was cut short. " + failure.getMessage(),
+              failure);
+    }
   }
 
   private static Strings readFew(ColumnReader column) {

@@ -76,7 +76,10 @@ public final class CatalogClient {
     cluster = clusterId;
   }
 
-  /** Throws what the catalog answers, or {@code UNAVAILABLE} when the time is up. */
+  /**
+   * Throws what the catalog answers, or {@code UNAVAILABLE} when the time is up. If any try may
+   * have made a change, it throws {@code OUTCOME_UNKNOWN} instead.
+   */
   public <R extends Reply> R call(CatalogRequest<R> request, Duration timeout) {
     return call(request, timeout, Scheduler.FOREVER);
   }
@@ -94,6 +97,8 @@ public final class CatalogClient {
     Search<R> search = search(request);
     try {
       return search.await(timeout, longestStep);
+    } catch (PermacodeException failure) {
+      throw search.doubt.about(failure);
     } finally {
       search.cancel();
     }
@@ -135,6 +140,7 @@ public final class CatalogClient {
   /** One request, and who has been asked it. For one thread at a time. */
   public final class Search<R extends Reply> {
     private final CatalogRequest<R> request;
+    private final ChangeInDoubt doubt;
     private final long pinned = cluster;
     private final Duration patience;
     private final long startNanos = scheduler.nanoTime();
@@ -160,6 +166,7 @@ public final class CatalogClient {
 
     private Search(CatalogRequest<R> request) {
       this.request = request;
+      doubt = new ChangeInDoubt(request.isChange());
       patience = ASK_OTHERS_AFTER.plus(request.heldFor());
       detour = Optional.ofNullable(provenDetour).filter(it -> !it.kept().passed()).orElse(null);
     }
@@ -222,6 +229,7 @@ public final class CatalogClient {
 
     private Call<R> send(Address voter, Request<R> message) {
       Call<R> call = Call.toCatalog(scheduler, transport, voter, pinned, message);
+      doubt.noteSent(call);
       answered.raiseAfter(call.future());
       return call;
     }
@@ -272,9 +280,11 @@ public final class CatalogClient {
       } catch (PermacodeException unreachable) {
         return null;
       }
-      if (reply instanceof Reply.Elsewhere) {
+      if (reply
+          instanceof Reply.Elsewhere) { // The voter says that too if the leader's answer was lost.
         return null;
       }
+      doubt.noteReply(call, reply);
       provenDetour =
           new Detour(taken.via(), taken.leader(), new Deadline(scheduler, KEEP_DETOUR_FOR));
       return answerIn(reply, taken.leader());
@@ -338,12 +348,14 @@ public final class CatalogClient {
         reply = call.reply();
       } catch (PermacodeException unreachable) {
         if (unreachable.kind() == Kind.DENIED) {
+          doubt.noteNotLetIn(call);
           deniedBy.putIfAbsent(
               address, new Denial(unreachable, new Deadline(scheduler, TO_DEPOSE)));
         }
         noteUnusable(address, unreachable);
         return null;
       }
+      doubt.noteReply(call, reply);
       deniedBy.remove(address);
       noteReached(address);
       if (reply instanceof Reply.Failure failure && failure.kind() == Kind.TOO_NEW) {

@@ -85,16 +85,16 @@ final class Creations {
     if (made.spec().id() != wanted.id()) {
       throw NameChanges.taken(wanted.name());
     }
-    witness.requireRecordOf(wanted.id());
+    Proposed.run(() -> witness.requireRecordOf(wanted.id()));
   }
 
   /** If no other dictionary can be resumed, the operator's word is given on the new one. */
   private void add(Command create, boolean startsStopped) {
     CompletableFuture<?> created = office.submit(create);
     if (startsStopped) {
-      office.propose(new Command.Halt(LostHistory.BORN_STOPPED));
+      office.proposeChange(new Command.Halt(LostHistory.BORN_STOPPED));
     }
-    office.await(created);
+    Proposed.run(() -> office.await(created));
   }
 
   private List<Member> membersFor(DictionarySpec spec, List<Member> eligible) {

@@ -37,7 +37,7 @@ public final class Drains {
     if (catalog.memberAt(address).isPresent() || !office.consensus.voters().contains(address)) {
       draining.run(() -> drainMember(address));
     }
-    seats.vacate(address);
+    Proposed.run(() -> seats.vacate(address));
   }
 
   private void drainMember(Address address) {
@@ -60,6 +60,6 @@ public final class Drains {
           ? PermacodeException.unavailable(tooFew)
           : PermacodeException.invalid(tooFew);
     }
-    office.propose(new Command.Drain(member.id()));
+    office.proposeChange(new Command.Drain(member.id()));
   }
 }

@@ -28,7 +28,7 @@ final class Holds {
     office.barrier();
     catalog.refuseIfClosed(dictionary);
     String reason = catalog.hold(dictionary).map(Hold::reason).orElse(IMPORTED);
-    office.propose(
+    office.proposeChange(
         new Command.HoldLoads(new Hold(dictionary, reason, Optional.of(Hold.Plan.of(plan)))));
     if (!catalog.head(dictionary).equals(plan.parent())
         && catalog.committed(dictionary, plan.loadId()).isEmpty()) {

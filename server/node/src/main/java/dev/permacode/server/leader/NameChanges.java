@@ -31,11 +31,12 @@ final class NameChanges {
     DictionarySpec spec = catalog.topology().layout(id).spec();
     if (spec.formerNames().size() == request.renames()) {
       witness.refuseNameOfALostOne(request.name(), spec.origin());
-      office.propose(new Command.Rename(id, request.renames(), request.name()));
+      office.proposeChange(new Command.Rename(id, request.renames(), request.name()));
       pulses.hurry();
     }
+    Proposed.run(() -> catalog.head(id)); // It may have been dropped meanwhile.
     if (isNamed(id, request.name())) {
-      witness.requireRecordOf(id);
+      Proposed.run(() -> witness.requireRecordOf(id));
     } else if (catalog.topology().layout(id).spec().formerNames().size() == request.renames()) {
       throw taken(request.name());
     } else {
@@ -59,13 +60,13 @@ final class NameChanges {
     }
     if (catalog.has(id) || !catalog.hasEverHad(id)) {
       catalog.requireNamed(id, request.name());
-      office.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), true));
+      office.proposeChange(new Command.Drop(id, pulses.sightings.highestLostCode(id), true));
       pulses.hurry();
     }
     if (!isUnused
         && catalog.topology().dropped().stream()
             .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
-      witness.requireRecordOfDrops();
+      Proposed.run(witness::requireRecordOfDrops);
     }
   }
 

@@ -97,7 +97,7 @@ final class Restores {
       List<String> behind = nodesBehind(layout, catalog.head(id));
       if (behind.isEmpty() && catalog.isRestoring(id)) {
         Holds.takeOverFromBackup(office, id);
-        office.propose(new Command.FinishRestore(id, layout.epoch()));
+        office.proposeChange(new Command.FinishRestore(id, layout.epoch()));
         pulses.hurry();
       }
       boolean isWhole = behind.isEmpty() && !catalog.isRestoring(id);

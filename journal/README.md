@@ -30,6 +30,9 @@ A page describes the product as it was when the page was written, so its names a
 - [What may be counted together, and marks that stay short](marks.md)
 - [Rename, drop, backup and restore](dictionaries.md)
 - [Erasure](erase.md)
+- [Erasures as lists in the witness](erasure-lists.md)
+- [Leases on decodes and names](leases.md)
+- [Which side of a change a failure is on](unknown-outcomes.md)
 - [Importing codes](import.md)
 
 ## Storage and the index

@@ -77,3 +77,13 @@ simulator's seeds have a witness that fails, hangs and is unmounted, and some en
 - A writer hears of the head when its load opens. With the witness down, "latest" was then older than what that client had seen, which it takes for lost history. It now names what it has seen, and waits. This was found by reading.
 - The first fix for a namesake passed in the simulator and failed on real nodes. One leader's era spans dictionaries, so two that each had one version looked like a fork within an era.
 - A request that asked for a round, and then waited for one, cost two writes for each commit. Requests now only wake the task, which writes if the catalog is ahead.
+
+## Every cluster has one
+
+`--witness none` was the operator's word that no disk goes back unnoticed. Three wrong answers needed it: a snapshot gave a code again, [a lost empty load](bugs/empty-load-after-a-resume-is-not-missed.md) was not missed, and
+[a drop forgot an erasure](bugs/drop-forgets-an-erasure-that-only-nodes-knew.md). [Lists](erasure-lists.md) and [leases](leases.md) need a witness too. A warning would have fixed none of them, so the option is gone.
+
+A cluster that had none takes up the witness that it is given at its next start, as a new one does. Nothing can vouch for its past, and a `resume` would only have asked the operator to say so again.
+
+The nodes' own evidence stays, since a default witness is made afresh when it is gone. The tests that ran with none exist to check that evidence, and a witness that lasts would have answered first and hidden its bugs.
+Emptying the witness at each restore was the first idea, but pinned reads with no leader need it. So in those tests each *new leader* finds it empty. [The list of changed tests](bugs/loosened-tests.md#with-a-witness-in-every-cluster) has the rest.

@@ -6,6 +6,6 @@
 
 **Cause.** `KindAudit` reads with `Lookups.forRule`, whose strings must not reach the caller, and `refuseIfPaddedId` quotes one.
 
-**Fix.** It is open. None has been tried.
+**Fix.** The value is [hidden](../erasure-lists.md), and a refusal is made only from what any reader may see.
 
-**Test.** [Its script](../../verification/known-issues/cases/alter-prints-a-value-whose-erasure-is-lost.sh) expects the fault.
+**Test.** `LostErasuresTest.alterQuotesNoHiddenValue`, and [its script](../../verification/known-issues/cases/fixed/alter-prints-a-value-whose-erasure-is-lost.sh).

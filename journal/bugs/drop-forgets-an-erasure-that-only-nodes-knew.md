@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `Dropped` keeps the time of the rule's last erasure, and not the later one that `ErasureLost` noted in the closure.
 
-**Fix.** It is open. None has been tried.
+**Fix.** [Every cluster has a witness](../witness.md#every-cluster-has-one), with [the erasure's list](../erasure-lists.md). If that is lost too, the catalog keeps the list's id through a drop.
 
-**Test.** [Its script](../../verification/known-issues/cases/drop-forgets-an-erasure-that-only-nodes-knew.sh) expects the fault.
+**Test.** `RememberedErasuresTest.aDropDoesNotForgetIt`, and [its script](../../verification/known-issues/cases/fixed/drop-forgets-an-erasure-that-only-nodes-knew.sh), which now names a witness.

@@ -1,6 +1,6 @@
 # A lost load that added nothing, right after a resume, stops nothing
 
-**Partly fixed. Found by** the simulator, at seed 8300219 of 40c2edec.
+**Found by** the simulator, at seed 8300219 of 40c2edec.
 
 **How it shows.** With no witness, a dictionary is resumed, and its next load has no new string. Every voter then gets the catalog from before that load.
 Nodes have seen the version, but the dictionary stays open, and another load takes that version's number. No code is given twice.
@@ -10,7 +10,6 @@ The first guess, that `AmnesiaDrill` asked too much, was wrong.
 
 **Fix.** A version that is later than the resumption, and of an era that the lineage has from there on, was not given up. The leader halts for it, and the next `resume` makes a version in a new era.
 
-**Still open** if the load was the first of a new leader. The catalog doesn't know that era, and a node keeps only a version's number, size, digest and era. A version that the resume did give up
-looks the same, so stopping for it would undo each resume whenever a node returns late. Nodes would have to store which resumption a version follows.
+If the load was the first of a new leader, the nodes can't tell, since the catalog doesn't know that era. The witness can, and [every cluster now has one](../witness.md#every-cluster-has-one).
 
-**Test.** `LossAfterResumeTest.soDoesOneThatAddedNothing`. `andOneThatWasANewLeadersFirst` is expected to fail.
+**Test.** `LossAfterResumeTest.soDoesOneThatAddedNothing` and `onlyTheWitnessTellsOfOneThatWasANewLeadersFirst`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Leader.erase` commits, and only the round with the witness after that finds the rival. The command takes its `HALTED` for a refusal.
 
-**Fix.** It is open. None has been tried.
+**Fix.** `erase` tries the witness before it writes anything, and [every later failure is an unknown outcome](../unknown-outcomes.md).
 
-**Test.** [Its script](../../verification/known-issues/cases/erase-exits-1-after-its-commit.sh) expects the fault.
+**Test.** `UnknownOutcomesTest`, and [its script](../../verification/known-issues/cases/fixed/erase-exits-1-after-its-commit.sh).

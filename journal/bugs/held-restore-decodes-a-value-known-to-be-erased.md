@@ -6,6 +6,6 @@
 
 **Cause.** `WitnessKeeper.lackingErasures` takes only stopped dictionaries, and `newestErasure` there leaves out the original of a fresh restore.
 
-**Fix.** It is open. None has been tried.
+**Fix.** [An erasure is now a list in the witness](../erasure-lists.md), which every copy hides and `resume` commits.
 
-**Test.** [Its script](../../verification/known-issues/cases/held-restore-decodes-a-value-known-to-be-erased.sh) expects the fault.
+**Test.** `LostErasuresTest.aStandbyHidesItsOriginalsErasureWithinALease`, and [its script](../../verification/known-issues/cases/fixed/held-restore-decodes-a-value-known-to-be-erased.sh).

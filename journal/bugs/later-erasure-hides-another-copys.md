@@ -6,6 +6,6 @@
 
 **Cause:** `LostErasures` compares one time for each copy, that of its last erasure.
 
-**Open:** No fix was tried. A drop, the witness and a backup would each have to list the erasures. Even their ids would refuse too much, since only the codes tell whether a later list covers an earlier one.
+**Fix.** [An erasure is now a list in the witness](../erasure-lists.md), which every copy hides and `resume` commits. The standby's `erase` is refused until it is resumed.
 
-**Test:** `LostErasuresTest.norIsItHiddenByALaterOne` expects the fault.
+**Test.** `LostErasuresTest.noCopysErasureIsHiddenByALaterOneOfAnother` and `aRestoreThatIsNotResumedTakesNoErasure`.

@@ -175,3 +175,26 @@ A second reader (a model) judged them, and the changes after abc26198 through b7
 
 - Erasures are [refused in the end](large-erasures-fill-the-heap.md), and [a lost one stops every decode](lost-erasure-stops-pinned-decodes.md). Both are known issues, with tests.
 - "What remains" now lists digests of prefixes and domains, which confirm a guess with no seed. They are what [a fix](erased-name-stays-in-the-catalog.md) left of a leak in plain text, and now [a known issue](digest-of-an-erased-prefix-confirms-a-guess.md).
+
+## With a witness in every cluster
+
+These changed when `--witness none` went, and [lists](../erasure-lists.md) and [leases](../leases.md) came. Their author, a model, lists them here. They await a second reader.
+
+| Test | Change |
+|---|---|
+| Every simulated test and seed that had no witness | It has a default one that each new leader finds empty (`Settings.witnessLasts`). So only the nodes' evidence shows a loss, as before. In storms that witness now fails and hangs too. |
+| `ToldOnlyOnceWitnessed` | It now checks those runs too. In them "latest" is owed from when anyone was told of a commit, as with any witness, and no longer from the commit. |
+| `LocalNodes`, `SoloNode` and other nodes in a test's JVM | They have a witness in memory. `LocalNodes` empties it whenever all nodes have stopped. |
+| Four tests of `HistoryTest`, one of `RemadeClusterTest` | The node gets a new default witness at each start. Their assertions are the same. |
+| The fault check's `resume-old-catalogs` and `forks` | They have a default witness, which each restore deletes. |
+| `WitnessOptionTest` | It changes to another folder where it changed to `none`, and `none` must be refused. |
+| `LossAfterResumeTest`, a new leader's first load | It was an expected failure with no witness. It has one that lasts, and must pass. |
+| `UnwitnessedVersionTest.soDoesALoneSurvivor`, `WitnessTest.aVoterWithNoLeaderShowsOnlyWhatItHas` | With no leader and no witness, version 1 is no longer served. Version 2 must still be refused then, and both old assertions are made once the witness is back. |
+| `LostErasuresTest`, `StoppedDecodesTest`, `RivalsTest`, `ForkedErasuresTest`, `EarlierErasuresTest` | Where a decode or a `resume` had to be refused, it must now pass and give null. Three expected failures must pass. The test of a held restore's own erasure became one that it is refused. |
+| `BackupTest` and `HoldsAndStopsTest`, an erasure from a held restore | It had to be left unfinished while the dropped original kept the value. It must now be refused, and after the `resume` no disk may have the value. |
+| `RememberedErasuresTest` | The decode may give null, at the node that has the erasure, as well as a refusal that names `--erase-again`. |
+| `CutOffNodeTest` | Three expected failures must pass. |
+| `HistoriesDrill`, `Lifetime` | Stricter: no erasure is ever given up. The drill erases any code, and not only the last. |
+| The script `drop-forgets-an-erasure-that-only-nodes-knew` | It names a witness, and no longer needs `resume` to be refused first. |
+| `FullNodesTest`'s set-up | In seed 3, now another run, a late copy came in two files, which the node could rewrite, so it had no file to give up. Of 40 seeds that was the only one. Such a node now gets another's single file first, and all three must still give theirs up. |
+| `BackupsTest.anEarlierVersionIsErasedFromByTheNewestRule` | Before the `resume` a dry run must find the value, and `erase` is refused. It erases after that. |

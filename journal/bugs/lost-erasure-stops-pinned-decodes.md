@@ -13,10 +13,6 @@
 
 Nothing that is left lists the erased codes, so no answer is right in both. A refusal can be undone and a leak can't, so the decode is refused.
 
-**What would fix it:** The witness would have to keep every erased code, written before `erase` is confirmed. That was weighed, and not built:
+**Fix.** The witness now keeps [a list of each erasure](../erasure-lists.md), so the two runs differ. That had been weighed and not built, since lists need files of their own, nodes must hide codes that no version of theirs has erased, and earlier releases wrote none. All three turned out to be cheap.
 
-- Its entries are small, and written afresh for each load. An erasure has up to 250,000 codes, so those would need files of their own, kept for good, since any of them may be lost.
-- Nodes would have to hide codes that no version of theirs has erased, and tell which of them the surviving history shares.
-- It would not end the conflict for erasures by 0.5.0, which wrote no such list.
-
-**Test:** `StoppedDecodesTest.aValueThatWasNeverErasedStillDecodes` expects the fault.
+**Test.** `StoppedDecodesTest.aValueThatWasNeverErasedStillDecodes`.

@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `Rivals.turnOf` looks only in the cluster's own entry, and a moved cluster's earlier entries are its kin. So its old `resume` gets a new, higher turn, and the restore does not count as its successor.
 
-**Fix.** It is open. None has been tried.
+**Fix.** [An erasure is now a list in the witness](../erasure-lists.md), which every copy hides and `resume` commits. It no longer matters to erasures who wins the tie.
 
-**Test.** [Its script](../../verification/known-issues/cases/moved-original-wins-the-tie-and-undoes-an-erasure.sh) expects the fault.
+**Test.** [Its script](../../verification/known-issues/cases/fixed/moved-original-wins-the-tie-and-undoes-an-erasure.sh).

@@ -14,3 +14,5 @@ A lease on the node was the other choice. It would end the pinned reads that are
 **Test:** `ImportAndEraseTest.aNodeThatIsCutOffFromAnErasureDecodesNothingForAReaderWhoIsNot`, `CutOffNodeTest`.
 
 **Cost:** One request to the leader every 4.5 s for each dictionary that a client decodes. Decodes wait for an election, up to 4 s, and with no leader for 1 s in every 4.5. It relies on clocks that run at about the same rate.
+
+**Since then** [a lease on the node](../leases.md) has replaced this, and `LastErasure` is gone.

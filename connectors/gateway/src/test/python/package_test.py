@@ -27,6 +27,15 @@ from pyarrow import flight
 USERS = ["ann", None, "bob", "ann"]
 
 
+class LateDenier(flight.FlightServerBase):  # type: ignore[misc]
+    """Takes all of a load's rows, and then finds that its credential has expired."""
+
+    def do_exchange(self, context: Any, descriptor: Any, reader: Any, writer: Any) -> None:
+        for _ in reader:
+            pass
+        raise flight.FlightUnauthorizedError("The credential has expired.")
+
+
 class ForgetfulRelay(flight.FlightServerBase):  # type: ignore[misc]
     """Passes each load on, and loses the answers of the first few."""
 
@@ -185,6 +194,11 @@ class Package(unittest.TestCase):
             gateway = permacode.connect(f"grpc://127.0.0.1:{relay.port}", retry_seconds=5)
             loaded = gateway.dictionary(self.users.name).load(pa.table({"u": USERS}), "u")
         self.assertEqual(loaded.version, 1)
+
+    def test_a_denial_is_a_refusal_whatever_its_words(self) -> None:
+        with LateDenier("grpc://127.0.0.1:0") as gateway, self.assertRaises(permacode.Denied):
+            users = permacode.connect(f"grpc://127.0.0.1:{gateway.port}").dictionary("d")
+            users.load(pa.table({"u": USERS}), "u")
 
     def test_a_load_whose_answer_is_lost_commits_once(self) -> None:
         table = pa.table({"u": USERS})

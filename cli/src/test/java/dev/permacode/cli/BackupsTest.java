@@ -126,6 +126,9 @@ final class BackupsTest extends Workbench {
     run("restore", "--from", "b", "--version", 1).succeeded();
 
     String request = write("gone.txt", List.of(id.toUpperCase(Locale.ROOT)));
+    assertThat(run("erase", request, "--dry-run", "--json").json().get("found").asLong()).isOne();
+    run("erase", request, "--confirm", dictionary).failed(1, "has not been resumed");
+    run("resume").succeeded();
     assertThat(
             run("erase", request, "--confirm", dictionary, "--json").json().get("found").asLong())
         .isOne();

@@ -44,7 +44,7 @@ final class RestoreCommand extends DictionaryCommand {
   @Option(
       names = "--erase-again",
       description =
-          "Restore though the backup is older than an erasure. You must then repeat that.")
+          "Restore though the backup lacks an erasure that an earlier release made, and that has no list in the witness. You must then repeat it.")
   boolean eraseAgain;
 
   @Mixin final WorkersOption onWorkers = new WorkersOption();

@@ -47,7 +47,8 @@ final class ResumeCommand extends ClientCommand {
 
   @Option(
       names = "--erase-again",
-      description = "With DICT: go on though an erasure is lost. You must then repeat it.")
+      description =
+          "With DICT: go on though a lost erasure has no list in the witness. You must then repeat it.")
   boolean eraseAgain;
 
   record Report(String dictionary, long version, long retired, long size, boolean held) {}

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -19,12 +20,34 @@ import java.util.stream.Collectors;
 final class SeedFolders implements WitnessStore {
   private final Path parent;
   private final WitnessStore own;
-  private final Map<Path, WitnessStore> all = new ConcurrentSkipListMap<>();
+  private final Map<Path, WitnessStore> all;
+
+  /** Leads from a seed's folder to this store's part of it. */
+  private final UnaryOperator<WitnessStore> part;
 
   SeedFolders(Path folder) {
-    this.parent = Objects.requireNonNull(folder.getParent());
-    this.own = storeIn(folder);
+    this(
+        Objects.requireNonNull(folder.getParent()),
+        storeIn(folder),
+        new ConcurrentSkipListMap<>(),
+        it -> it);
     all.put(folder, own);
+  }
+
+  private SeedFolders(
+      Path parent,
+      WitnessStore own,
+      Map<Path, WitnessStore> all,
+      UnaryOperator<WitnessStore> part) {
+    this.parent = parent;
+    this.own = own;
+    this.all = all;
+    this.part = part;
+  }
+
+  @Override
+  public WitnessStore inside(String folder) {
+    return new SeedFolders(parent, own.inside(folder), all, it -> part.apply(it).inside(folder));
   }
 
   private static WitnessStore storeIn(Path folder) {
@@ -42,12 +65,15 @@ final class SeedFolders implements WitnessStore {
 
   @Override
   public Set<String> names() {
-    return all.values().stream().flatMap(it -> it.names().stream()).collect(Collectors.toSet());
+    return all.values().stream()
+        .map(part)
+        .flatMap(it -> it.names().stream())
+        .collect(Collectors.toSet());
   }
 
   @Override
   public Optional<byte[]> read(String name) {
-    return all.values().stream().flatMap(it -> it.read(name).stream()).findFirst();
+    return all.values().stream().map(part).flatMap(it -> it.read(name).stream()).findFirst();
   }
 
   @Override
@@ -57,7 +83,7 @@ final class SeedFolders implements WitnessStore {
 
   @Override
   public void delete(String name) {
-    all.values().forEach(it -> it.delete(name));
+    all.values().stream().map(part).forEach(it -> it.delete(name));
   }
 
   @Override

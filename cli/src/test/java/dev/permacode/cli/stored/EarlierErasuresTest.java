@@ -39,12 +39,24 @@ final class EarlierErasuresTest extends StoredClusterBench {
     try (TestCluster other = TestCluster.of(1, "--witness", witness);
         TestCluster cluster = new TestCluster()) {
       upgradeAfterAnErasure(cluster);
+      awaitTheList();
       cluster.signal("KILL", 0, 1, 2);
 
       Cli cli = cliOf(other);
-      cli.run("restore", "d", "--from", "before", "--replicas", 1).failed(1, "--erase-again");
-      cli.run("restore", "d", "--from", "after", "--replicas", 1).succeeded();
+      assertThatARestoreFromBeforeHidesTheName(cli);
     }
+  }
+
+  /** The leader writes it by itself, and then marks that none is missing. */
+  private void awaitTheList() throws Exception {
+    Cli.waitUntil(() -> !filesNamed(folder.resolve("witness"), ".*\\.listed").isEmpty());
+  }
+
+  private static void assertThatARestoreFromBeforeHidesTheName(Cli cli) throws Exception {
+    cli.run("restore", "d", "--from", "before", "--replicas", 1).succeeded();
+    assertThat(cli.run("export", "d", "--format", "csv", "--out", "-").succeeded().out())
+        .contains("user_1")
+        .doesNotContain(NAME);
   }
 
   @Test
@@ -62,8 +74,10 @@ final class EarlierErasuresTest extends StoredClusterBench {
       cli.run("backup", "d", "--to", "mixed").succeeded();
       assertThat(filesWithTheName("mixed")).isEmpty();
 
+      awaitTheList();
       cli.run("drop", "d", "--confirm", "d").succeeded();
-      cli.run("restore", "d", "--from", "before").failed(1, "--erase-again");
+      assertThatARestoreFromBeforeHidesTheName(cli);
+      cli.run("drop", "d", "--confirm", "d").succeeded();
       cli.run("restore", "d", "--from", "after").succeeded();
     }
   }

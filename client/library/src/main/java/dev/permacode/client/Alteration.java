@@ -46,7 +46,8 @@ final class Alteration {
         !mayLeaveKind && old.rule().kind() != ValueKind.BYTES && rule.kind() != old.rule().kind();
     // The audit can't read erased ids, but their loads have recorded how they were spelled.
     List<Form> recorded = old.spellings().onlyForm(rule.kind()).stream().toList();
-    KindAudit audit = new KindAudit(rule.withForms(recorded, new long[0]));
+    Rule unfitted = rule.withForms(recorded, new long[0]);
+    KindAudit audit = new KindAudit(unfitted);
     Deadline deadline = shardMap.context.newDeadline();
     long leastBehind = Long.MAX_VALUE;
     while (now.values().revision() == old.revision()) {
@@ -61,7 +62,7 @@ final class Alteration {
       }
       Optional<Head> checked =
           audits || mustBeEmpty ? Optional.of(now.lineage().head()) : Optional.empty();
-      Rule fitted = audits ? audit.fit(opened.snapshot(now)) : rule;
+      Rule fitted = audits ? fit(audit, unfitted, now) : rule;
       // The catalog checks this too, but a restore may have tombstones and no record of them.
       boolean findsErased =
           old.surveyed() >= audit.endOfErased()
@@ -100,6 +101,25 @@ final class Alteration {
                 + " and use --null or --max-invalid. Only if every id will come exactly as it"
                 + " decodes, add --exact (alterExactly in a program).")
             .formatted(shardMap.spec.name(), kind));
+  }
+
+  /**
+   * A stopped or restored dictionary may hide strings that only its resume will erase, and that
+   * resume may need this alter first. So the audit reads them, but no refusal that could quote one
+   * is shown.
+   */
+  private Rule fit(KindAudit audit, Rule unfitted, Reply.Versions now) {
+    Snapshot shown = opened.snapshot(now);
+    if (!now.isStopped() && !now.isHeld()) {
+      return audit.fit(shown);
+    }
+    try {
+      return audit.fit(shown.forAudit());
+    } catch (PermacodeException mayQuoteAHiddenValue) {
+      mayQuoteAHiddenValue.rethrowUnless(PermacodeException.Kind.INVALID);
+      new KindAudit(unfitted).fit(shown);
+      throw CatalogRequest.Alter.wouldMissErasedIds(shardMap.spec.name(), unfitted.kind());
+    }
   }
 
   private Rule withLockedStrays(Rule rule, Reply.Versions now) {

@@ -1,6 +1,5 @@
 package dev.permacode.client;
 
-import dev.permacode.client.read.LastErasure;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
@@ -10,6 +9,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
@@ -85,14 +85,14 @@ public final class Erasure {
     }
     try {
       Map<Integer, Address> unreached = new ConcurrentSkipListMap<>();
-      Deadline readersKnow = new Deadline(shardMap.context.scheduler(), LastErasure.TRUSTED_FOR);
+      Deadline leasesAreOver = new Deadline(shardMap.context.scheduler(), Lease.LONGEST);
       awaitAll(unreached, gone);
       if (gone) {
         // A node that was done early may since have copied from one that was not.
         awaitAll(unreached, true);
       }
       if (!unreached.isEmpty()) {
-        shardMap.context.scheduler().sleep(readersKnow.left());
+        shardMap.context.scheduler().sleep(leasesAreOver.left());
       }
       return List.copyOf(unreached.values());
     } catch (PermacodeException e) {

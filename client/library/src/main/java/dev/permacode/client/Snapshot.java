@@ -120,6 +120,11 @@ public final class Snapshot {
     return new Snapshot(shardMap, lookups, lineage, state.withRule(rule), own);
   }
 
+  /** See {@link Lookups#forAudit}. */
+  Snapshot forAudit() {
+    return new Snapshot(shardMap, lookups.forAudit(), lineage, state, own);
+  }
+
   Intake newIntake(boolean judged) {
     return new Intake(reader, state, own, judged);
   }
@@ -220,7 +225,7 @@ public final class Snapshot {
    * index after the last that it left out as erased, or 0.
    */
   long readFrom(long first, BiConsumer<Codes, Strings> batches) {
-    Decoder decoder = new Snapshot(shardMap, lookups.forRule(), lineage, state, own).decoder();
+    Decoder decoder = decoder();
     AtomicLong endOfErased = new AtomicLong();
     shardMap
         .context
@@ -428,7 +433,8 @@ public final class Snapshot {
 
   /**
    * Erases the strings of these codes from every version, for good, and returns once that is
-   * committed. The codes stay theirs. It needs an admin, and may be called again.
+   * committed. The codes stay theirs. It needs an admin, and may be called again. After any failure
+   * but {@code OUTCOME_UNKNOWN}, nothing is erased.
    */
   public Erasure erase(Codes codes) {
     checkCodes(codes, Snapshot::atIndex);

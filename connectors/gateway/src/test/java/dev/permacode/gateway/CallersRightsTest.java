@@ -74,6 +74,28 @@ final class CallersRightsTest {
     assertThat(cli.run("versions", "expiring", "--json").json()).hasSize(1);
   }
 
+  @Test
+  void aCredentialThatExpiresAfterTheCommitIsNoDenial() throws Exception {
+    cli.run("create", "outlived", "--replicas", 1).succeeded();
+    byte[] load = command("{\"op\": \"load\", \"dictionary\": \"outlived\"}");
+    Instant expiry =
+        credentials.issue("short", Role.LOAD, List.of(), Duration.ofSeconds(10)).expires();
+    try (RawFlight flight = flightAs("short")) {
+      RawFlight.Call call = flight.begin(List.of(load, batch("bob")));
+      Cli.waitUntil(() -> !cli.run("status", "--json").json().get("loads").isEmpty());
+      // The commit is asked for in time, and answered too late.
+      cluster.signal("STOP", 0);
+      try {
+        call.send(List.of(RawFlight.commit())).end();
+        Cli.waitUntil(() -> Instant.now().isAfter(expiry));
+      } finally {
+        cluster.signal("CONT", 0);
+      }
+      assertThat(call.read().getCode()).isIn(Status.Code.UNKNOWN, Status.Code.UNAVAILABLE);
+    }
+    assertThat(cli.run("versions", "outlived", "--json").json()).hasSize(1);
+  }
+
   @ParameterizedTest
   @MethodSource("dev.permacode.testkit.Rights#holders")
   void eachRoleAndLimitHoldsOnEveryPort(Rights.Holder holder) throws Exception {

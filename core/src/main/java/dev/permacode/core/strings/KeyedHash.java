@@ -125,6 +125,13 @@ public final class KeyedHash {
         : strings.equal(index, other, otherIndex);
   }
 
+  /**
+   * 64 bits of the cryptographic digest in the string's tombstone. Nothing of its hash is in them.
+   */
+  public long fingerprint(Strings strings, int index) {
+    return Bytes.getLong(tombstoneOf(strings, index), Long.BYTES);
+  }
+
   private byte[] tombstoneOf(Strings strings, int index) {
     int start = strings.start(index);
     byte[] bytes = Arrays.copyOfRange(strings.bytes(), start, start + strings.length(index));

@@ -34,6 +34,7 @@ public final class Backup {
   /** How many versions after the head erased strings. Only tombstones stand for those. */
   final long laterErasures;
 
+  private final long earlierReleasesErasures;
   private final BackupFolder folder;
   private final List<ShardSegments> shards;
   private final List<NavigableMap<Long, Placed>> blocks;
@@ -56,6 +57,8 @@ public final class Backup {
     this.versions = all.subList(0, (int) version);
     this.head = headAfter(versions);
     this.laterErasures = all.stream().skip(version).filter(it -> it.erased().isPresent()).count();
+    this.earlierReleasesErasures =
+        all.stream().flatMap(it -> it.erased().stream()).filter(it -> it.list() == 0).count();
     this.shards = ShardSegments.byShard(spec, versions);
     this.blocks =
         Stream.<NavigableMap<Long, Placed>>generate(TreeMap::new).limit(spec.shards()).toList();
@@ -107,8 +110,9 @@ public final class Backup {
     return folder.location();
   }
 
+  /** How many of its erasures are by releases that wrote no lists. */
   long erasures() {
-    return laterErasures + versions.stream().filter(it -> it.erased().isPresent()).count();
+    return earlierReleasesErasures;
   }
 
   long strings() {

@@ -30,4 +30,5 @@ public record CatalogSnapshot(
     @Tag(600) List<UnfinishedRestore> restores,
     @Tag(601) List<LastBackup> backups,
     @Tag(800) List<SealedVersions> sealed,
-    @Tag(value = 21, since = 5) List<WitnessedVersion> witnessed) {}
+    @Tag(value = 21, since = 5) List<WitnessedVersion> witnessed,
+    @Tag(value = 810, since = 6) List<NotedLists> notedLists) {}

@@ -5,14 +5,27 @@ import dev.permacode.core.protocol.Version;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 
-/** The strings that one version erases, by their rising positions and their shards. No values. */
-public record ErasedPlaces(@Tag(1) int[] shards, @Tag(2) long[] positions) {
-  long digest() {
+/**
+ * The strings that one version erases, by their rising positions and their shards. No values.
+ *
+ * @param list the id of the {@link ErasureList} that it carries out, or 0 before format 6
+ */
+public record ErasedPlaces(
+    @Tag(1) int[] shards, @Tag(2) long[] positions, @Tag(value = 810, since = 6) long list) {
+  public ErasedPlaces(int[] shards, long[] positions) {
+    this(shards, positions, 0);
+  }
+
+  public ErasedPlaces ofList(long id) {
+    return new ErasedPlaces(shards, positions, id);
+  }
+
+  public long digest() {
     return Digests.fold(Digests.fold(0, positions), Arrays.stream(shards).asLongStream().toArray());
   }
 
   /** So that the same erasure commits once. */
   public String loadId() {
-    return Version.Kind.ERASE.loadId(digest());
+    return Version.Kind.ERASE.loadId(list == 0 ? digest() : list);
   }
 }

@@ -3,7 +3,6 @@ package dev.permacode.records;
 import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.wire.Tag;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A {@link Milestone} on disk. */
 public record MilestoneRecord(
@@ -12,10 +11,13 @@ public record MilestoneRecord(
     @Tag(Tag.SKIPPABLE + 2) long digest,
     @Tag(Tag.SKIPPABLE + 3) List<Resumption> resumptions,
     @Tag(30) List<StoredAlteredRule> rules,
-    @Tag(Tag.SKIPPABLE + 4) List<Erasure> erasures) {
+    @Tag(Tag.SKIPPABLE + 4) List<Erasure> erasures,
+    @Tag(value = 810, since = 6) List<LastList> lastLists) {
+  public record LastList(@Tag(1) long dictionary, @Tag(2) long list) {}
+
   public record Resumption(@Tag(Tag.SKIPPABLE) long id) {}
 
-  /** That of the rule at the same index. */
+  /** Format 5's note, which is no longer read. */
   public record Erasure(@Tag(Tag.SKIPPABLE) long millis) {}
 
   public static MilestoneRecord of(Milestone milestone) {
@@ -25,7 +27,8 @@ public record MilestoneRecord(
         milestone.digest(),
         milestone.resumptions().stream().map(it -> new Resumption(it.id())).toList(),
         milestone.rules().stream().map(StoredAlteredRule::of).toList(),
-        milestone.rules().stream().map(it -> new Erasure(it.erasedMillis())).toList());
+        List.of(),
+        milestone.erasures().stream().map(it -> new LastList(it.dictionary(), it.list())).toList());
   }
 
   public Milestone toMilestone() {
@@ -33,9 +36,9 @@ public record MilestoneRecord(
         new Milestone.Entry(term, index),
         digest,
         resumptions.stream().map(it -> new Milestone.Resumption(it.id())).toList(),
-        IntStream.range(0, rules.size())
-            .mapToObj(
-                i -> rules.get(i).toAlteredRule(i < erasures.size() ? erasures.get(i).millis() : 0))
+        rules.stream().map(StoredAlteredRule::toAlteredRule).toList(),
+        lastLists.stream()
+            .map(it -> new Milestone.LastErasure(it.dictionary(), it.list()))
             .toList());
   }
 }

@@ -13,7 +13,8 @@ import java.util.function.UnaryOperator;
  *
  * @param number as in a {@link StoredAlteredRule}
  * @param mostlyKnownLoads as in the last commit's {@link Command.Commit.Values}
- * @param erasedMillis when its values were last erased, as far as format 5 has recorded; or 0
+ * @param erasedMillis when format 5 last erased its values, or 0. Later erasures have lists
+ *     instead.
  * @param restored the rule that its backup had, from a restore until its loads are let in
  * @param earlier digests of the options that went with the numbers just before, oldest first
  */

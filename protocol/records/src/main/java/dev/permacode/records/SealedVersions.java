@@ -23,10 +23,14 @@ public record SealedVersions(
   /** Each version's size, and the hash of its load id. */
   public record Index(@Tag(1) long[] sizes, @Tag(2) int[] loadIds) {}
 
-  /** As much of a version as a history in a few words needs. */
+  /**
+   * As much of a version as a history in a few words needs. An erasure's list is as in {@link
+   * ErasedPlaces}.
+   */
   public record Landmark(
       @Tag(1) VersionRecord.Kind kind,
       @Tag(2) StoredHead parent,
       @Tag(3) StoredHead head,
-      @Tag(4) long added) {}
+      @Tag(4) long added,
+      @Tag(value = 810, since = 6) long list) {}
 }

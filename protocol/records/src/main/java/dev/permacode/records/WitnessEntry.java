@@ -40,6 +40,8 @@ public record WitnessEntry(
    * @param lastErasure the newest version that erased values, or 0
    * @param erasedMillis as in a {@link RuleRecord}
    * @param turn of its last resume, among those of its origin in other clusters
+   * @param lastList the id of the last erasure's {@link ErasureList}, or 0. A witness that lacks it
+   *     has yet to be filled.
    */
   public record Reached(
       @Tag(1) long dictionary,
@@ -55,7 +57,8 @@ public record WitnessEntry(
       @Tag(Tag.SKIPPABLE + 1) boolean isFreshRestore,
       @Tag(Tag.SKIPPABLE + 2) long lastErasure,
       @Tag(Tag.SKIPPABLE + 3) long erasedMillis,
-      @Tag(Tag.SKIPPABLE + 4) long turn) {
+      @Tag(Tag.SKIPPABLE + 4) long turn,
+      @Tag(Tag.SKIPPABLE + 810) long lastList) {
     public Reached asDropped() {
       return new Reached(
           dictionary,
@@ -71,7 +74,8 @@ public record WitnessEntry(
           isFreshRestore,
           lastErasure,
           erasedMillis,
-          turn);
+          turn,
+          lastList);
     }
 
     public Reached withRenames(int count) {
@@ -89,7 +93,8 @@ public record WitnessEntry(
           isFreshRestore,
           lastErasure,
           erasedMillis,
-          turn);
+          turn,
+          lastList);
     }
 
     public Reached withTurn(long number) {
@@ -107,7 +112,8 @@ public record WitnessEntry(
           isFreshRestore,
           lastErasure,
           erasedMillis,
-          number);
+          number,
+          lastList);
     }
 
     /** Whether another system may still be giving codes under its name. */

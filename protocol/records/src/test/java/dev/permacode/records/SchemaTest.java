@@ -26,6 +26,7 @@ class SchemaTest {
           SeenVersionsRecord.class,
           MilestoneRecord.class,
           WitnessEntry.class,
+          ErasureList.class,
           BackupManifest.class,
           BackupManifest.Page.class,
           CheckTimes.class,
@@ -85,7 +86,8 @@ class SchemaTest {
         STORED.types().stream().map(type -> type.getSimpleName() + ".java").toList();
     try (Stream<Path> files = Files.list(Path.of("src/main/java/dev/permacode/records"))) {
       assertThat(files.map(file -> file.getFileName().toString()))
-          .filteredOn(name -> !name.startsWith("Format1") && !name.equals("Frame.java"))
+          .filteredOn(
+              name -> !name.startsWith("Format1") && !name.matches("(Frame|package-info).java"))
           .isSubsetOf(checked);
     }
   }

@@ -17,6 +17,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.lease.Leases;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -121,7 +122,8 @@ class CatalogServiceTest {
             (_, _) -> CompletableFuture.failedFuture(PermacodeException.unavailable("")),
             catalog,
             new SoloConsensus(SELF, catalog),
-            new WitnessInMemory().open())) {
+            new WitnessInMemory().open(),
+            noLeases(scheduler))) {
       assertThatThrownBy(() -> joinFromTheOriginal(service, new Address("original", 1)))
           .hasMessageContaining("another cluster");
       assertThatThrownBy(() -> joinFromTheOriginal(service, SELF))
@@ -152,6 +154,16 @@ class CatalogServiceTest {
     }
   }
 
+  private static Leases noLeases(Scheduler scheduler) {
+    return new Leases(
+        scheduler,
+        new WitnessInMemory().open(),
+        () -> 0,
+        _ -> {
+          throw PermacodeException.unavailable("There is no leader.");
+        });
+  }
+
   private static CatalogService leaderless(Path root, AwaitingWordOnLoss log) {
     Scheduler scheduler = new SystemScheduler();
     return new CatalogService(
@@ -160,6 +172,7 @@ class CatalogServiceTest {
         (_, _) -> new CompletableFuture<>(),
         new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new Budget(0))),
         log,
-        new WitnessInMemory().open());
+        new WitnessInMemory().open(),
+        noLeases(scheduler));
   }
 }

@@ -145,8 +145,7 @@ class SeenVersionsTest {
                   new int[0],
                   new int[0],
                   false,
-                  false,
-                  new NodeRequest.Pulse.Erasures(new long[0], false)));
+                  false));
           return heeded.isDone();
         });
 

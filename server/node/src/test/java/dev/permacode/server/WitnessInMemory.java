@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The files of a default witness, for nodes inside the test's JVM. */
 final class WitnessInMemory implements WitnessStore {
   private final Map<String, byte[]> files = new ConcurrentHashMap<>();
+  private final Map<String, WitnessInMemory> folders = new ConcurrentHashMap<>();
 
   Witness open() {
     return Witness.byDefault(this, () -> false);
@@ -17,6 +18,7 @@ final class WitnessInMemory implements WitnessStore {
 
   void empty() {
     files.clear();
+    folders.values().forEach(WitnessInMemory::empty);
   }
 
   @Override
@@ -37,6 +39,11 @@ final class WitnessInMemory implements WitnessStore {
   @Override
   public void delete(String name) {
     files.remove(name);
+  }
+
+  @Override
+  public WitnessStore inside(String folder) {
+    return folders.computeIfAbsent(folder, _ -> new WitnessInMemory());
   }
 
   @Override

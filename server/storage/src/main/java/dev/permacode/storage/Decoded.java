@@ -71,23 +71,10 @@ final class Decoded {
     }
   }
 
-  /**
-   * Not even a tombstone goes to a client, which knows the seed and could undo a short value's
-   * hash.
-   */
   private Strings hidingErased() {
     if (!plain.hasLabels() && !hasErased(packedCount, packedCount + plain.count())) {
       return plain;
     }
-    Strings shown = new Strings(plain.count(), plain.totalBytes());
-    for (int i = 0; i < plain.count(); i++) {
-      if (plain.isErased(i) || (isErased != null && isErased.test(packedCount + i))) {
-        shown.append(0);
-        shown.setLabel(i, plain.label(i).asErased());
-      } else {
-        shown.add(plain, i);
-      }
-    }
-    return shown;
+    return Erased.blanked(plain, i -> isErased != null && isErased.test(packedCount + i));
   }
 }

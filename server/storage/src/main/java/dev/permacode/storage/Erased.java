@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -148,6 +149,23 @@ public final class Erased {
       Strings strings, KeyedHash hash, int shard, long[] firstPositions, int[] counts) {
     BitSet chosen = among(strings.count(), shard, firstPositions, counts);
     return chosen.isEmpty() ? strings : hash.erase(strings, chosen::get);
+  }
+
+  /**
+   * The strings for a client, with no bytes for the chosen ones. Not even a tombstone goes there,
+   * since a client knows the seed, and could undo a short value's hash.
+   */
+  public static Strings blanked(Strings strings, IntPredicate chosen) {
+    Strings shown = new Strings(strings.count(), strings.totalBytes());
+    for (int i = 0; i < strings.count(); i++) {
+      if (strings.isErased(i) || chosen.test(i)) {
+        shown.append(0);
+        shown.setLabel(i, strings.label(i).asErased());
+      } else {
+        shown.add(strings, i);
+      }
+    }
+    return shown;
   }
 
   /** Which of the first so many positions of those ranges are erased. */

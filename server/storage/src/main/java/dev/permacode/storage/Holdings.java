@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import java.util.Collection;
 import java.util.List;
@@ -97,6 +98,12 @@ public interface Holdings extends AutoCloseable {
    * shard given for its row, or this throws.
    */
   List<byte[]> decode(Chain[] chains, int[] shards, long[] codes);
+
+  /**
+   * The strings at the first of these positions as they are stored, tombstones too. No client may
+   * see them.
+   */
+  Strings readStored(Chain[] chains, long[] positions);
 
   /** The position of each imported code's string, or none for a gap. */
   long[] positionsOf(Lineage lineage, Chain[] chains, long[] codes);

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
@@ -294,6 +295,16 @@ final class PackHoldings implements Holdings {
       throw Chain.notInShard();
     }
     return strings.blocks();
+  }
+
+  @Override
+  public Strings readStored(Chain[] chains, long[] positions) {
+    // Strings that may be erased are read one by one, and hidden only as they are packed.
+    Decoded strings = new Decoded(_ -> true);
+    if (!newFinder().decode(chains, positions, strings)) {
+      throw Chain.notInShard();
+    }
+    return strings.plain;
   }
 
   @Override

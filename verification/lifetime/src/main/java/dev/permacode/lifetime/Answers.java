@@ -65,8 +65,4 @@ final class Answers {
   synchronized boolean mayBeErased(String value) {
     return mayBeErased.contains(value);
   }
-
-  synchronized Set<String> mayBeErased() {
-    return Set.copyOf(mayBeErased);
-  }
 }

@@ -2,7 +2,6 @@ package dev.permacode.lifetime;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
-import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.Assigned;
@@ -58,9 +57,7 @@ public final class Lifetime {
 
   private String original = "";
   private String standIn = "";
-  private Set<String> erasedBeforeBackup = Set.of();
-  private Set<String> mayBeErasedInBackup = Set.of();
-  private boolean mustEraseAgain;
+
   private Map<String, Long> imported = Map.of();
 
   /** Each of its dictionaries has a name that starts with this one. */
@@ -87,6 +84,7 @@ public final class Lifetime {
                 client -> drop(client, original),
                 this::restore,
                 this::rollForward,
+                client -> readBack(client, name + "-restored"),
                 client -> client.resume(name + "-restored", options.firstCode() + VALUES),
                 client -> drop(client, standIn),
                 client -> rename(client, original, name),
@@ -187,36 +185,15 @@ public final class Lifetime {
   }
 
   private void backUp(Permacode client) {
-    Set<String> erased = answers(original).erased();
     BackupRun.backUp(client, name, backup, Watcher.NONE);
-    erasedBeforeBackup = erased;
-    mayBeErasedInBackup = answers(original).mayBeErased();
   }
 
+  /**
+   * The backup lacks the later erasures, and the import will bring some of their values in again.
+   */
   private void restore(Permacode client) {
     Backup newest = Backup.open(backup, OptionalLong.empty());
-    try {
-      RestoreRun.restore(
-          client,
-          newest,
-          name + "-restored",
-          options.replicas(),
-          mustEraseAgain,
-          LocalCarrier.of(backup),
-          Watcher.NONE);
-    } catch (PermacodeException refusal) {
-      if (mustEraseAgain
-          || !refusal.getMessage().contains("--erase-again")
-          || answers(original).mayBeErased().isEmpty()) {
-        throw refusal;
-      }
-      mustEraseAgain = true;
-      restore(client);
-    }
-    judge.expect(
-        "no restore undoes an erasure unasked",
-        mustEraseAgain || mayBeErasedInBackup.containsAll(answers(original).erased()),
-        name);
+    RestoreRun.restore(client, newest, name + "-restored", options.replicas(), Watcher.NONE);
   }
 
   /** The import is refused if a pair that the backup had has changed. */
@@ -237,7 +214,12 @@ public final class Lifetime {
 
   /** Once it is over, this may be called again at any time. */
   public void readBack(Permacode client) {
-    Snapshot latest = client.dictionary(name).latest();
+    readBack(client, name);
+  }
+
+  private void readBack(Permacode client, String nameNow) {
+    Set<String> erased = answers(original).erased();
+    Snapshot latest = client.dictionary(nameNow).latest();
     List<String> values = List.copyOf(imported.keySet());
     judge.expect(
         "a restore that is rolled forward has every code",
@@ -247,13 +229,13 @@ public final class Lifetime {
     judge.expect(
         "a restore decodes all but the erased values",
         IntStream.range(0, values.size())
-            .allMatch(row -> mayDecode(values.get(row), decoded.text(row))),
+            .allMatch(row -> mayDecode(values.get(row), decoded.text(row), erased)),
         latest);
   }
 
-  private boolean mayDecode(String value, @Nullable String decoded) {
+  private boolean mayDecode(String value, @Nullable String decoded, Set<String> erased) {
     return decoded == null
         ? answers(original).mayBeErased(value)
-        : decoded.equals(value) && !erasedBeforeBackup.contains(value);
+        : decoded.equals(value) && !erased.contains(value);
   }
 }

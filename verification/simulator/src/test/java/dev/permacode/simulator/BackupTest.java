@@ -411,7 +411,7 @@ class BackupTest extends ScriptedCluster {
   }
 
   @Test
-  void anErasureFromAHeldRestoreWaitsForTheFilesOfItsStoppedOriginal() {
+  void anErasureFromAHeldRestoreNeedsItsResume() {
     load(IDS, "apple");
     call(this::backUp);
     List<Drive.Image> old = scene.copyDisks();
@@ -422,7 +422,7 @@ class BackupTest extends ScriptedCluster {
     Function<Permacode, List<?>> erase =
         it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})).awaitGone();
 
-    assertThat(failure(Kind.OUTCOME_UNKNOWN, erase)).contains("the dropped dictionary");
+    assertThat(failure(Kind.HALTED, erase)).contains("has not been resumed");
     call(it -> it.resume(IDS, 2));
     assertThat(call(erase)).isEmpty();
   }

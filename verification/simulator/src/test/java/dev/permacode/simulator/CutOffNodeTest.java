@@ -7,7 +7,6 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,17 +66,16 @@ class CutOffNodeTest extends OperatedCluster {
   }
 
   @Test
-  void withoutTheWitnessItCannotKnow() throws Exception {
+  void withoutTheWitnessItResolvesNoName() {
     cluster.witness.unmountOn(stale);
     swapNamesBehindTheCut();
     CompletableFuture<String> first = firstOf(IDS);
 
-    KnownIssue.expectFailure(
-        "node-that-hears-nothing", () -> assertThat(first).isCompletedExceptionally());
+    assertThat(first).isCompletedExceptionally();
   }
 
   @Test
-  void itHeedsTheWitnessAtOnce() throws Exception {
+  void itHeedsTheWitnessAtOnce() {
     Host follower = scene.host(1);
     for (Host other : List.of(scene.host(0), scene.host(2))) {
       cluster.network.cut(follower.name(), other.name());
@@ -90,19 +88,17 @@ class CutOffNodeTest extends OperatedCluster {
     CompletableFuture<?> opened =
         scene.finish(scene.new Client(follower.address()).start(it -> it.dictionary(IDS)));
 
-    KnownIssue.expectFailure(
-        "node-that-hears-nothing", () -> assertThat(opened).isCompletedExceptionally());
+    assertThat(opened).isCompletedExceptionally();
   }
 
   @Test
-  void itTellsAReaderThatHasTheDictionaryOpen() throws Exception {
+  void itTellsAReaderThatHasTheDictionaryOpen() {
     Scene.Client reader = scene.new Client(stale.address());
     Dictionary ids = reader.open();
     swapNamesBehindTheCut();
     CompletableFuture<?> pinned = scene.finish(reader.start(_ -> ids.fixedAnew().at(1)));
 
-    KnownIssue.expectFailure(
-        "node-that-hears-nothing", () -> assertThat(pinned).isCompletedExceptionally());
+    assertThat(pinned).isCompletedExceptionally();
   }
 
   @Test

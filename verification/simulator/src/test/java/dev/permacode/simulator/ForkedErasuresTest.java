@@ -8,7 +8,6 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +32,7 @@ class ForkedErasuresTest extends OperatedCluster {
     }
     Cluster.CLIENT_HOSTS.forEach(client -> cluster.network.cut(client, stale.name()));
     restore(old.subList(0, 2));
-    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(201), false));
+    call(it -> it.resume(IDS, 201));
     call(it -> it.dictionary(IDS).latest().erase(codes).awaitHidden());
     Cluster.CLIENT_HOSTS.forEach(client -> cluster.network.mend(client, stale.name()));
 

@@ -27,6 +27,8 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -58,8 +60,36 @@ class FullNodesTest {
       old = cluster.hosts();
       loadMegabytes();
       cluster.world.runFor(Duration.ofSeconds(2));
+      old.forEach(this::giveOneFile);
       // Or they would rewrite the file as soon as shards had left it.
       old.forEach(this::keepHalfFree);
+    }
+
+    /**
+     * A late copy can come in two files, each small enough to rewrite. The node then gets another's
+     * one file.
+     */
+    private void giveOneFile(Host host) {
+      if (host.drive().packs().size() > 1) {
+        Host whole =
+            old.stream().filter(it -> it.drive().packs().size() == 1).findFirst().orElseThrow();
+        Drive.Image own = host.drive().currentImage();
+        SortedMap<String, byte[]> files = new TreeMap<>(own.files());
+        files.keySet().removeIf(name -> name.endsWith(".pack") || name.endsWith(".index"));
+        whole
+            .drive()
+            .currentImage()
+            .files()
+            .forEach(
+                (name, bytes) -> {
+                  if (name.endsWith(".pack")) {
+                    files.put(name, bytes);
+                  }
+                });
+        host.stopWith(new Drive.Image(files, own.births()));
+        host.startIfDown();
+        cluster.world.runFor(A_WHILE);
+      }
     }
 
     /** Until the node has been added. A merge of its smaller files must not fill the disk. */

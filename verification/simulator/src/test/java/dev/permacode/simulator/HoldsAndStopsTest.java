@@ -212,9 +212,10 @@ class HoldsAndStopsTest extends OperatedCluster {
     call(it -> it.drop(IDS));
     restoreBackupAs(IDS);
 
-    assertThat(catchThrowable(() -> erase("secret"))).hasMessageContaining("dropped");
+    assertThat(catchThrowable(() -> erase("secret"))).hasMessageContaining("has not been resumed");
     call(it -> it.resume(IDS, 2));
     erase("secret");
+    assertThat(isOnAnyDisk("secret")).isFalse();
   }
 
   @Test

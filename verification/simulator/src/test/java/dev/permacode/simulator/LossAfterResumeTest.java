@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,29 +16,33 @@ class LossAfterResumeTest extends OperatedCluster {
 
   @BeforeEach
   void resume() {
-    load(IDS, "apple");
-    call(it -> it.resume(IDS, 5));
-    scene.world.runFor(A_WHILE);
+    resume(this);
   }
 
-  private State stateAfterLosingALoadOf(String value) {
-    List<Drive.Image> old = scene.copyDisks();
-    long kept = call(it -> it.dictionary(IDS).latest().version());
-    load(IDS, value);
-    assertThat(call(it -> it.dictionary(IDS).latest()).version()).isEqualTo(kept + 1);
-    scene.world.runFor(A_WHILE);
-    restoreCatalogs(old);
-    return stateOf(IDS);
+  private static void resume(OperatedCluster story) {
+    story.load(IDS, "apple");
+    story.call(it -> it.resume(IDS, 5));
+    story.scene.world.runFor(A_WHILE);
+  }
+
+  private static State stateAfterLosingALoadOf(OperatedCluster story, String value) {
+    List<Drive.Image> old = story.scene.copyDisks();
+    long kept = story.call(it -> it.dictionary(IDS).latest().version());
+    story.load(IDS, value);
+    assertThat(story.call(it -> it.dictionary(IDS).latest()).version()).isEqualTo(kept + 1);
+    story.scene.world.runFor(A_WHILE);
+    story.restoreCatalogs(old);
+    return story.stateOf(IDS);
   }
 
   @Test
   void aLostLoadOfANewStringStopsTheDictionary() {
-    assertThat(stateAfterLosingALoadOf("banana")).isNotEqualTo(State.OPEN);
+    assertThat(stateAfterLosingALoadOf(this, "banana")).isNotEqualTo(State.OPEN);
   }
 
   @Test
   void soDoesOneThatAddedNothing() {
-    assertThat(stateAfterLosingALoadOf("apple")).isEqualTo(State.STOPPED);
+    assertThat(stateAfterLosingALoadOf(this, "apple")).isEqualTo(State.STOPPED);
 
     call(it -> it.resume(IDS, 5));
     restore(scene.copyDisks());
@@ -48,12 +51,11 @@ class LossAfterResumeTest extends OperatedCluster {
   }
 
   @Test
-  void andOneThatWasANewLeadersFirst() throws Exception {
-    restore(scene.copyDisks());
-    State state = stateAfterLosingALoadOf("apple");
+  void onlyTheWitnessTellsOfOneThatWasANewLeadersFirst() {
+    OperatedCluster witnessed = new OperatedCluster(new Scene(1, 3, 3, 1, 1 << 30, true)) {};
+    resume(witnessed);
+    witnessed.restore(witnessed.scene.copyDisks());
 
-    KnownIssue.expectFailure(
-        "empty-load-after-a-resume-is-not-missed",
-        () -> assertThat(state).isNotEqualTo(State.OPEN));
+    assertThat(stateAfterLosingALoadOf(witnessed, "apple")).isEqualTo(State.STOPPED);
   }
 }

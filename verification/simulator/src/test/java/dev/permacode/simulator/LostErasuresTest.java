@@ -2,37 +2,40 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.permacode.backup.Backup;
-import dev.permacode.backup.LocalCarrier;
-import dev.permacode.backup.RestoreRun;
-import dev.permacode.backup.Watcher;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Lease;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.records.BackupManifest;
+import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.store.LocalFile;
-import dev.permacode.store.Location;
-import dev.permacode.testkit.KnownIssue;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Erased values come back only on an operator's word, wherever their erasure is known of. */
+/**
+ * No restore of a backup or of disks brings an erased value back: every copy hides the witness's
+ * lists.
+ */
 class LostErasuresTest extends OperatedCluster {
   LostErasuresTest() {
     super(new Scene(1, 3, 3, 1, 1 << 30, true));
@@ -40,75 +43,197 @@ class LostErasuresTest extends OperatedCluster {
     load(IDS, "bob");
   }
 
-  private void restoreToEraseAgain() {
-    Location folder = new LocalFile(backup);
-    call(
-        it ->
-            RestoreRun.restore(
-                it,
-                Backup.open(folder, OptionalLong.empty()),
-                IDS,
-                3,
-                true,
-                LocalCarrier.of(folder),
-                Watcher.NONE));
+  private static final String PERSON = "zoe.quill@example.org";
+
+  private static List<@Nullable String> decode(Permacode client, long version, long... codes) {
+    Strings values = client.dictionary(IDS).at(version).decode(new Codes(codes));
+    return IntStream.range(0, codes.length).<@Nullable String>mapToObj(values::text).toList();
+  }
+
+  private void assertOnlyAnnIsErased(Scene.Client reader) {
+    assertThat(reader.<List<@Nullable String>>call(it -> decode(it, 2, 1, 2)))
+        .containsExactly(null, "bob");
+  }
+
+  private void assertOnlyAnnIsErased() {
+    assertOnlyAnnIsErased(scene.new Client());
+  }
+
+  private List<Version.Kind> kinds() {
+    return call(it -> it.dictionary(IDS).versions()).stream().map(Version::kind).toList();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOlderBackupIsRestoredOnlyToEraseAgain(boolean inAnotherCluster) {
-    erase("bob");
+  void anOlderBackupHidesALaterErasureAndItsResumeCommitsIt(boolean inAnotherCluster) {
+    load(IDS, PERSON);
     backUp(IDS);
     erase("ann");
+    erase(PERSON);
     if (inAnotherCluster) {
       foundAnotherCluster();
     } else {
       call(it -> it.drop(IDS));
     }
 
-    assertThat(failure(Kind.INVALID, it -> restoreBackup(it, IDS))).contains("--erase-again");
-    assertThat(call(Permacode::list)).isEmpty();
+    restoreBackupAs(IDS);
+    assertOnlyAnnIsErased();
+    assertThat(kinds()).doesNotContain(Version.Kind.ERASE);
+    assertThat(isOnAnyDisk(PERSON)).isTrue();
 
-    restoreToEraseAgain();
     call(it -> it.resume(IDS));
-    erase("ann");
+    assertThat(kinds()).endsWith(Version.Kind.RESUME, Version.Kind.ERASE, Version.Kind.ERASE);
+    assertOnlyAnnIsErased();
+    assertThat(load(IDS, "ann")).isOne();
+    scene.world.runFor(A_WHILE);
+    assertThat(isOnAnyDisk(PERSON)).isFalse();
   }
 
   @Test
-  void aHeldRestoresOwnErasureDoesNotPassForALaterOneOfItsOriginal() throws Exception {
+  void aStandbyHidesItsOriginalsErasureWithinALease() {
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    assertThat(standby.<List<@Nullable String>>call(it -> decode(it, 2, 1))).containsExactly("ann");
+    erase("ann");
+    scene.world.runFor(Lease.LONGEST);
+    assertOnlyAnnIsErased(standby);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "HANGING", "UNMOUNTED"})
+  void andDecodesNothingWhileItCannotReadTheLists(Health trouble) {
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    cluster.witness.setHealth(trouble);
+    scene.world.runFor(Lease.LONGEST);
+    assertThat(scene.finish(standby.start(it -> decode(it, 2, 2))).exceptionNow())
+        .hasMessageContaining("witness");
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 2, 2))).containsExactly("bob");
+  }
+
+  @Test
+  void aRestoreThatIsNotResumedTakesNoErasure() {
     backUp(IDS);
     call(it -> it.drop(IDS));
     restoreBackupAs(IDS);
-    erase("bob");
-    backUp(IDS);
-    byte[] manifest = Files.readAllBytes(backup.resolve("00000002.manifest"));
-    assertThat(Frame.decode(BackupManifest.class, manifest, "It").rules().erasedMillis()).isOne();
+    assertThat(
+            failure(
+                Kind.HALTED, it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1}))))
+        .contains("permacode resume");
+    assertThat(lists()).isEmpty();
   }
 
   @Test
-  void norIsItHiddenByALaterOne() throws Exception {
+  void noCopysErasureIsHiddenByALaterOneOfAnother() {
+    load(IDS, "cy");
     backUp(IDS);
-    Scene.Client standby = startAt("m", Collections.nCopies(4, Drive.Image.EMPTY));
-    standby.call(
-        it -> {
-          it.init(it.initUnlessKnown().orElseThrow());
-          return true;
-        });
-    scene.world.runFor(A_WHILE);
-    standby.call(it -> restoreBackup(it, IDS));
+    Scene.Client standby = startAStandby();
+    standby.call(it -> it.resume(IDS));
     standby.call(it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})));
-    erase("bob");
-    backUp(IDS);
+    call(it -> it.resume(IDS, 4));
+    erase("cy");
     standby.call(it -> it.drop(IDS));
-
-    CompletableFuture<?> restore = scene.finish(standby.start(it -> restoreBackup(it, IDS)));
-
-    KnownIssue.expectFailure(
-        "later-erasure-hides-another-copys", () -> assertThat(restore).isCompletedExceptionally());
+    standby.call(it -> restoreBackup(it, IDS));
+    for (Scene.Client reader : List.of(standby, scene.new Client())) {
+      assertThat(reader.<List<@Nullable String>>call(it -> decode(it, 3, 1, 2, 3)))
+          .containsExactly(null, "bob", null);
+    }
   }
 
   @Test
-  void aLaterBackupNeedsNoWord() {
+  void anImportOfAnErasedPairDoesNotBringItBack() {
+    backUp(IDS);
+    load(IDS, "cy");
+    load(IDS, "dee");
+    load(IDS, PERSON);
+    erase(PERSON);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    // With a gap, so that its position is not its code.
+    long version = call(it -> importPair(it, IDS, PERSON, 5)).version();
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, version, 2, 5)))
+        .containsExactly("bob", null);
+
+    call(it -> it.resume(IDS));
+    scene.world.runFor(A_WHILE);
+    assertThat(isOnAnyDisk(PERSON)).isFalse();
+    assertThat(load(IDS, PERSON)).isEqualTo(5);
+  }
+
+  @Test
+  void aListHitsNoOtherStringThatHasItsCode() {
+    backUp(IDS);
+    load(IDS, "cy");
+    erase("cy");
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    long version = call(it -> importPair(it, IDS, "dee", 3)).version();
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, version, 3)))
+        .containsExactly("dee");
+    call(it -> it.resume(IDS));
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, version, 3)))
+        .containsExactly("dee");
+  }
+
+  @Test
+  void aListHoldsNeitherTheValueNorItsHash() {
+    load(IDS, PERSON);
+    erase(PERSON);
+    DictionarySpec spec = call(it -> it.dictionary(IDS).topology()).layouts().getFirst().spec();
+    byte[] file = Objects.requireNonNull(cluster.witness.files().get(lists().getFirst()));
+    ErasureList list = Frame.decode(ErasureList.class, file, "It");
+    assertThat(list.codes()).containsExactly(3);
+    assertThat(list.fingerprints())
+        .hasSize(1)
+        .doesNotContain(spec.hash().of(Strings.of(List.of(PERSON)), 0));
+    assertThat(new String(file, StandardCharsets.ISO_8859_1)).doesNotContain("zoe", "example");
+  }
+
+  @Test
+  void aNewWitnessGetsEveryListFromTheCatalog() {
+    backUp(IDS);
+    erase("ann");
+    List<String> before = lists();
+    cluster.witness.files().clear();
+    call(Permacode::resumeWithNothingLost);
+    assertThat(lists()).isEqualTo(before).hasSize(1);
+    foundAnotherCluster();
+    restoreBackupAs(IDS);
+    assertOnlyAnnIsErased();
+  }
+
+  @Test
+  void aDamagedListStopsDecodesUntilItIsWrittenAfresh() {
+    backUp(IDS);
+    erase("ann");
+    String name = lists().getFirst();
+    cluster.witness.files().put(name, new byte[20]);
+    Scene.Client standby = startAStandby();
+    assertThat(scene.finish(standby.start(it -> decode(it, 2, 1))).exceptionNow())
+        .hasMessageContaining("is damaged");
+
+    cluster.witness.files().remove(name);
+    scene.world.runFor(Duration.ofMinutes(1));
+    assertOnlyAnnIsErased(standby);
+  }
+
+  @Test
+  void aListWhoseLeaderFailedIsCommittedByTheNext() {
+    Snapshot latest = call(it -> it.dictionary(IDS).latest());
+    Scene.Client admin = scene.new Client();
+    var _ =
+        admin.start(it -> it.dictionary(IDS).at(latest.version()).erase(new Codes(new long[] {1})));
+    assertThat(scene.world.runUntil(() -> !lists().isEmpty(), A_WHILE)).isTrue();
+    admin.kill();
+    cluster.leader().orElseThrow().losePower();
+    scene.world.runFor(A_WHILE);
+
+    assertThat(kinds()).endsWith(Version.Kind.LOAD, Version.Kind.ERASE);
+    assertOnlyAnnIsErased();
+  }
+
+  @Test
+  void aLaterBackupNeedsNothingMore() {
     backUp(IDS);
     erase("ann");
     backUp(IDS);
@@ -117,22 +242,27 @@ class LostErasuresTest extends OperatedCluster {
       restoreBackupAs(IDS);
       call(it -> it.resume(IDS));
     }
+    assertThat(kinds()).containsOnlyOnce(Version.Kind.ERASE);
   }
 
   @Test
-  void aResumeGivesUpAnErasureOnlyToEraseAgain() {
+  void aStoppedDictionaryHidesALostErasureAndItsResumeCommitsIt() {
     List<Drive.Image> old = scene.copyDisks();
     erase("ann");
     restore(old);
+    assertOnlyAnnIsErased();
+    Codes codes = call(it -> it.dictionary(IDS).at(1).encode(Strings.of(List.of("ann"))));
+    assertThat(codes.array()).containsExactly(1);
 
-    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
-    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
-
+    call(it -> it.resume(IDS, 2));
+    assertThat(kinds()).endsWith(Version.Kind.RESUME, Version.Kind.ERASE);
     assertThat(load(IDS, "cy")).isEqualTo(3);
+
     List<Drive.Image> resumed = scene.copyDisks();
     load(IDS, "dee");
     restore(resumed);
     call(it -> it.resume(IDS, 4));
+    assertOnlyAnnIsErased();
   }
 
   private static Strings decodeAnn(Permacode client) {
@@ -140,20 +270,7 @@ class LostErasuresTest extends OperatedCluster {
   }
 
   @Test
-  void aStoppedDictionaryDecodesNothingWhileItLacksAKnownErasure() {
-    List<Drive.Image> old = scene.copyDisks();
-    erase("ann");
-    restore(old);
-
-    assertThat(failure(Kind.HALTED, LostErasuresTest::decodeAnn)).contains("--erase-again");
-    Codes codes = call(it -> it.dictionary(IDS).at(1).encode(Strings.of(List.of("ann"))));
-    assertThat(codes.array()).containsExactly(1);
-    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
-    assertThat(call(LostErasuresTest::decodeAnn).text(0)).isEqualTo("ann");
-  }
-
-  @Test
-  void norDoesItWhileItsNodesStart() {
+  void itHidesItFromItsNodesStart() {
     List<Drive.Image> old = scene.copyDisks();
     erase("ann");
     IntStream.range(0, old.size()).forEach(each -> scene.host(each).stopWith(old.get(each)));
@@ -165,7 +282,7 @@ class LostErasuresTest extends OperatedCluster {
       scene.world.runFor(Duration.ofMillis(50));
     }
 
-    assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it)).isCompletedExceptionally());
+    assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it).join().isNull(0)).isTrue());
   }
 
   private static Rule alterToIntegers(Permacode client) {
@@ -186,8 +303,52 @@ class LostErasuresTest extends OperatedCluster {
 
     call(LostErasuresTest::alterToIntegers);
 
-    failure(Kind.HALTED, LostErasuresTest::decodeAnn);
-    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(4), false));
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 4, 4))).containsOnlyNulls();
+    call(it -> it.resume(IDS, 4));
+    assertThat(load(IDS, "42")).isEqualTo(3);
+    assertThat(load(IDS, "7")).isEqualTo(4);
+  }
+
+  @Test
+  void alterQuotesNoHiddenValue() {
+    run(it -> it.dictionary(IDS).alter(ValueKind.BYTES));
+    load(IDS, "\u00a015551234567");
+    List<Drive.Image> old = scene.copyDisks();
+    erase("\u00a015551234567");
+    restore(old);
+
+    assertThat(
+            failure(
+                Kind.INVALID,
+                it -> {
+                  it.dictionary(IDS)
+                      .alter(
+                          rule ->
+                              rule.withKind(ValueKind.INTEGER).withNulls(List.of("ann", "bob")));
+                  return true;
+                }))
+        .doesNotContain("15551234567");
+  }
+
+  @Test
+  void anIdInASpellingOfItsOwnKeepsItsCodeIfAnotherHistoryErasedIt() {
+    run(it -> it.dictionary(IDS).alter(ValueKind.BYTES));
+    load(IDS, "+42");
+    load(IDS, "7");
+    load(IDS, "8");
+    List<Drive.Image> old = scene.copyDisks();
+    UnaryOperator<Rule> toIntegers =
+        rule -> rule.withKind(ValueKind.INTEGER).withNulls(List.of("ann", "bob"));
+    assertThat(call(it -> it.dictionary(IDS).alter(toIntegers)).strays()).containsExactly(3);
+    backUp(IDS);
+    restore(old);
+    call(it -> it.resumeUnderOldRule(IDS, 5));
+    erase("+42");
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    call(it -> it.resumeUnderOldRule(IDS, 5));
+
+    assertThat(call(it -> it.dictionary(IDS).rule()).kind()).isEqualTo(ValueKind.INTEGER);
     assertThat(load(IDS, "42")).isEqualTo(3);
   }
 
@@ -239,15 +400,13 @@ class LostErasuresTest extends OperatedCluster {
   @Test
   void theWitnessTellsAVoterThatIsCutOffWithItsReader() {
     scene.world.runFor(A_WHILE);
-    assertThat(decodeAtAVoterThatMissedTheErasure()).isCompletedExceptionally();
+    assertThat(decodeAtAVoterThatMissedTheErasure().join().isNull(0)).isTrue();
   }
 
   @Test
-  void withoutTheWitnessNeitherCanKnow() throws Exception {
+  void withoutTheWitnessItDecodesNothing() {
     scene.world.runFor(A_WHILE);
     cluster.witness.unmountOn(scene.host(0));
-    CompletableFuture<Strings> decoded = decodeAtAVoterThatMissedTheErasure();
-    KnownIssue.expectFailure(
-        "node-that-hears-nothing", () -> assertThat(decoded).isCompletedExceptionally());
+    assertThat(decodeAtAVoterThatMissedTheErasure()).isCompletedExceptionally();
   }
 }

@@ -15,7 +15,9 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.store.LocalFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -80,6 +82,29 @@ abstract class OperatedCluster extends ScriptedCluster {
   void foundAnotherCluster() {
     restore(cluster.hosts().stream().map(_ -> Drive.Image.EMPTY).toList());
     run(it -> it.init(it.initUnlessKnown().orElseThrow()));
+  }
+
+  /** Another cluster on the same witness, with a held restore of the backup. */
+  Scene.Client startAStandby() {
+    Scene.Client standby = startAt("m", Collections.nCopies(4, Drive.Image.EMPTY));
+    standby.call(
+        it -> {
+          it.init(it.initUnlessKnown().orElseThrow());
+          return true;
+        });
+    scene.world.runFor(A_WHILE);
+    standby.call(it -> restoreBackup(it, IDS));
+    return standby;
+  }
+
+  boolean isOnAnyDisk(String value) {
+    return cluster.hosts().stream()
+        .flatMap(it -> it.drive().currentImage().files().values().stream())
+        .anyMatch(file -> new String(file, StandardCharsets.ISO_8859_1).contains(value));
+  }
+
+  List<String> lists() {
+    return cluster.witness.files().keySet().stream().filter(it -> it.endsWith(".erased")).toList();
   }
 
   List<String> entries() {

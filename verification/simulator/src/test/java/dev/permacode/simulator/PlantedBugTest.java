@@ -59,6 +59,7 @@ class PlantedBugTest {
             CatalogPlants.ALL,
             LogPlants.ALL,
             HealingPlants.ALL,
+            ErasurePlants.ALL,
             WitnessPlants.ALL)
         .flatMap(List::stream)
         .flatMap(PlantedBugTest::withStorms)

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -155,12 +154,12 @@ class RivalsTest extends OperatedCluster {
     standby.call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
     standby.call(it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})));
 
-    assertThat(failure(Kind.INVALID, it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false)))
-        .contains("--max-new 5");
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--max-new 5");
     call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
-    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
 
-    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
+    call(it -> it.resume(IDS, 2));
+    assertThat(call(it -> it.dictionary(IDS).latest().decode(new Codes(new long[] {1}))).isNull(0))
+        .isTrue();
     assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 

@@ -34,7 +34,7 @@ final class Scene {
 
   /** A client that lasts. */
   final class Client {
-    private final SimProcess process = cluster.newClient("client");
+    final SimProcess process = cluster.newClient("client");
     private final Permacode permacode;
 
     Client() {

@@ -10,12 +10,12 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,29 +59,35 @@ class StoppedDecodesTest extends OperatedCluster {
     return client.dictionary(IDS).at(2).decode(codes);
   }
 
-  /** As 0.5.0 does, which knows nothing of erasures. */
-  private List<CompletableFuture<?>> askEveryNodeForAnn() {
+  /** Past the client library, which is trusted with nothing. */
+  private List<CompletableFuture<Boolean>> askEveryNodeForAnn() {
     NodeRequest.Decode decode =
         new NodeRequest.Decode(
             shardMap.spec.id(), head, new int[1], new int[] {1}, PackedCodes.pack(ANN.array()));
     return IntStream.range(0, 3)
-        .<CompletableFuture<?>>mapToObj(
-            node -> reader.start(_ -> shardMap.call(node, decode).await(A_WHILE)))
+        .mapToObj(
+            node ->
+                reader.start(
+                    _ ->
+                        PackedBlock.unpack(
+                                    shardMap.call(node, decode).await(A_WHILE).blocks().getFirst())
+                                .length(0)
+                            > 0))
         .toList();
   }
 
-  private void assertAllFail(List<CompletableFuture<?>> reads) {
-    assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it)).isCompletedExceptionally());
+  /** Each tells whether it got the value. */
+  private void assertNoneGetsIt(List<CompletableFuture<Boolean>> reads) {
+    assertThat(reads).noneMatch(it -> scene.finish(it).exceptionally(_ -> false).join());
   }
 
   @Test
-  void theNodesRefuseAReaderThatDoesNotAskUntilTheResume() {
+  void everyNodeHidesItBeforeAndAfterTheResume() {
+    assertThat(askEveryNodeForAnn()).allMatch(it -> scene.finish(it).join());
     loseAnErasure();
-    assertAllFail(askEveryNodeForAnn());
-
-    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
-    scene.world.runFor(A_WHILE);
-    assertThat(askEveryNodeForAnn()).allSatisfy(it -> assertThat(scene.finish(it)).isCompleted());
+    assertThat(askEveryNodeForAnn()).noneMatch(it -> scene.finish(it).join());
+    call(it -> it.resume(IDS, 2));
+    assertThat(askEveryNodeForAnn()).noneMatch(it -> scene.finish(it).join());
   }
 
   @ParameterizedTest
@@ -94,23 +100,23 @@ class StoppedDecodesTest extends OperatedCluster {
     }
     cluster.hosts().forEach(Host::startIfDown);
 
-    List<CompletableFuture<?>> reads = new ArrayList<>();
+    List<CompletableFuture<Boolean>> reads = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
       reads.addAll(askEveryNodeForAnn());
       scene.world.runFor(Duration.ofMillis(20));
     }
 
-    assertAllFail(reads);
+    assertNoneGetsIt(reads);
   }
 
   @Test
-  void theRefusalOutlastsTheLeaderAndTheWitness() {
+  void itStaysHiddenWithoutTheLeaderAndTheWitness() {
     loseAnErasure();
     cluster.witness.setHealth(Health.FAILING);
     scene.host(0).losePower();
     scene.host(1).losePower();
 
-    assertAllFail(List.of(reader.start(_ -> pinned.decode(ANN))));
+    assertNoneGetsIt(List.of(reader.start(_ -> !pinned.decode(ANN).isNull(0))));
   }
 
   @Test
@@ -119,24 +125,28 @@ class StoppedDecodesTest extends OperatedCluster {
     cluster.witness.setHealth(Health.FAILING);
     restore(scene.copyDisks());
 
-    assertThat(failure(Kind.HALTED, it -> decode(it, ANN))).contains("--erase-again");
-    assertAllFail(askEveryNodeForAnn());
+    assertThat(failure(Kind.UNAVAILABLE, it -> decode(it, ANN))).contains("witness");
+    assertNoneGetsIt(askEveryNodeForAnn());
   }
 
   @Test
-  void aResumeWithoutTheWitnessStillNeedsTheWord() {
+  void ifTheWitnessLosesTheListOnlyAnOperatorsWordBringsTheValueBack() {
     loseAnErasure();
     cluster.witness.files().clear();
     restore(scene.copyDisks());
 
+    assertNoneGetsIt(askEveryNodeForAnn());
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
+    assertThat(call(it -> decode(it, ANN)).text(0)).isEqualTo("ann");
   }
 
   /** Exports, Spark and the gateway read through one. */
   @Test
-  void aDecoderIsRefusedToo() {
+  void aDecoderGetsANullToo() {
     loseAnErasure();
-    failure(Kind.HALTED, it -> it.dictionary(IDS).at(2).decoder().decode(ANN).next());
+    assertThat(call(it -> it.dictionary(IDS).at(2).decoder().decode(ANN).next()).values().isNull(0))
+        .isTrue();
   }
 
   @Test
@@ -167,11 +177,8 @@ class StoppedDecodesTest extends OperatedCluster {
   }
 
   @Test
-  void aValueThatWasNeverErasedStillDecodes() throws Exception {
+  void aValueThatWasNeverErasedStillDecodes() {
     loseAnErasure();
-    CompletableFuture<Strings> bob = scene.finish(reader.start(_ -> pinned.decode(BOB)));
-
-    KnownIssue.expectFailure(
-        "lost-erasure-stops-pinned-decodes", () -> assertThat(bob).isCompleted());
+    assertThat(reader.call(_ -> pinned.decode(BOB)).text(0)).isEqualTo("bob");
   }
 }

@@ -56,6 +56,11 @@ class UnwitnessedVersionTest extends OperatedCluster {
     scene.host(0).startIfDown();
     scene.world.runFor(A_WHILE);
     call(it -> it.giveUp(scene.host(1).address(), scene.host(2).address()));
+    // It hears neither a leader nor the witness, and so has no lease.
+    assertThat(scene.finish(scene.new Client().start(it -> it.dictionary(IDS).at(2))))
+        .isCompletedExceptionally();
+
+    witness.setHealth(Health.SOUND);
     assertThatOnlyTheFirstVersionIsShown();
   }
 
@@ -172,6 +177,7 @@ class UnwitnessedVersionTest extends OperatedCluster {
     create("new");
     call(it -> importPair(it, "new", "apple", 1));
     call(it -> it.resume("new"));
+    erase("apple");
     run(it -> it.rename("new", "newer"));
     assertThat(call(Permacode::status).problems()).isEmpty();
     List<Drive.Image> old = scene.copyDisks();

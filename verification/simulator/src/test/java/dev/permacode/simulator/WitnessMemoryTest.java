@@ -314,7 +314,7 @@ class WitnessMemoryTest extends OperatedCluster {
   }
 
   @Test
-  void withNoWitnessNodesTellOfALostErasureThatFollowedAResume() {
+  void ifTheWitnessIsLostNodesTellOfALostErasureThatFollowedAResume() {
     OperatedCluster bare = new OperatedCluster(new Scene(1, 3, 1, 1, 1 << 30, false)) {};
     bare.call(it -> importPair(it, IDS, "secret", 1));
     bare.call(it -> it.resume(IDS));

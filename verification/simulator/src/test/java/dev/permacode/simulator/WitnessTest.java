@@ -342,6 +342,10 @@ class WitnessTest extends ScriptedCluster {
     scene.world.runFor(A_WHILE);
 
     failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).at(2));
+
+    // Only now can it get a lease.
+    witness.setHealth(Health.SOUND);
+    failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).at(2));
     assertThat(this.<Long>call(it -> it.dictionary(IDS).at(1).size())).isEqualTo(1);
   }
 

@@ -33,8 +33,8 @@ public final class Lookups {
   private final Router router;
   private final CodeMap codeMap;
   private final ImportedCodes imported;
-  private final LastErasure lastErasure;
-  private final boolean isForRule;
+
+  private final boolean isForAudit;
 
   /** From the last answer, so that the next one's list need not grow. */
   private volatile int usualStringBytes;
@@ -42,23 +42,23 @@ public final class Lookups {
   public Lookups(ShardMap shardMap, Router router, PageCache pages) {
     this.shardMap = shardMap;
     this.router = router;
-    this.lastErasure = new LastErasure(shardMap);
+
     this.codeMap = new CodeMap(shardMap, pages);
     this.imported = new ImportedCodes(shardMap, router, codeMap);
-    this.isForRule = false;
+    this.isForAudit = false;
   }
 
   private Lookups(Lookups shared) {
     this.shardMap = shared.shardMap;
     this.router = shared.router;
-    this.lastErasure = shared.lastErasure;
+
     this.codeMap = shared.codeMap;
     this.imported = shared.imported;
-    this.isForRule = true;
+    this.isForAudit = true;
   }
 
   /** Its strings must not be handed to the caller. See {@link NodeRequest.Decode}. */
-  public Lookups forRule() {
+  public Lookups forAudit() {
     return new Lookups(this);
   }
 
@@ -232,13 +232,12 @@ public final class Lookups {
     Strings found =
         new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
     int[] indexOfRank = new int[ranks];
-    LastErasure.Erasure erasure =
-        ranks == 0 ? LastErasure.Erasure.NONE : lastErasure.get(isForRule);
+
     router.deliver(
         codeMap.stretches(version, distinct, ranks),
         some -> {
           allowance.check(found.totalBytes());
-          return decoding(version.head(), erasure, some, distinct, found, indexOfRank);
+          return decoding(version.head(), some, distinct, found, indexOfRank);
         });
     usualStringBytes = found.totalBytes() / Math.max(1, ranks) + 1;
     int[] indexOfCode =
@@ -359,27 +358,15 @@ public final class Lookups {
   }
 
   private Router.Shipment<Stretch> decoding(
-      Head version,
-      LastErasure.Erasure erasure,
-      List<Stretch> stretches,
-      long[] distinct,
-      Strings found,
-      int[] indexOfRank) {
+      Head version, List<Stretch> stretches, long[] distinct, Strings found, int[] indexOfRank) {
+
     int[] shards = new int[stretches.size()];
     int[] counts = new int[shards.length];
     Arrays.setAll(shards, i -> stretches.get(i).shard());
     Arrays.setAll(counts, i -> stretches.get(i).count());
     byte[] codes = PackedCodes.pack(Stretch.members(stretches, distinct));
     return new Router.Shipment<>(
-        new NodeRequest.Decode(
-            shardMap.spec.id(),
-            version,
-            shards,
-            counts,
-            codes,
-            erasure.version(),
-            erasure.era(),
-            isForRule),
+        new NodeRequest.Decode(shardMap.spec.id(), version, shards, counts, codes, isForAudit),
         (blocks, route) -> {
           int first = found.count();
           blocks.forEach(block -> PackedBlock.unpack(block, found));

@@ -23,7 +23,7 @@ final class Strays {
   private final Lineage version;
   private final Map<String, String> byId = new HashMap<>();
 
-  /** In place of those, for a credential that may not decode. */
+  /** In place of those, if they can't be decoded. */
   private @Nullable LockedIds locked;
 
   private boolean mayBeRaw;
@@ -32,7 +32,13 @@ final class Strays {
     this.lookups = lookups;
     this.version = version;
     try {
-      decode(rule);
+      if (!decode(rule)) {
+        if (rule.lockedStrays().isEmpty()) {
+          throw PermacodeException.invalid(
+              "An id that the dictionary holds in a spelling of its own was erased in another of its copies, and so could get a second code. Alter it with --as bytes --exact, and keep to the spellings that are held.");
+        }
+        useLocks(rule);
+      }
     } catch (PermacodeException failure) {
       failure.rethrowUnless(PermacodeException.Kind.DENIED);
       if (rule.lockedStrays().isEmpty()) {
@@ -40,21 +46,29 @@ final class Strays {
             failure.getMessage()
                 + " The dictionary finds a few of its ids only by decoding. To end that for later versions, an admin can repeat its 'alter --as'.");
       }
-      locked = new LockedIds(rule.lockedStrays());
-      mayBeRaw = rule.kind() == ValueKind.UUID && locked.hasTextOfLength(Uuids.BYTES);
+      useLocks(rule);
     }
   }
 
-  private void decode(Rule rule) {
+  private void useLocks(Rule rule) {
+    locked = new LockedIds(rule.lockedStrays());
+    mayBeRaw = rule.kind() == ValueKind.UUID && locked.hasTextOfLength(Uuids.BYTES);
+  }
+
+  /**
+   * Returns false if one is erased. Only the list of a history that had another rule can do that.
+   */
+  private boolean decode(Rule rule) {
     // A restore of an earlier version keeps the newest rule, and may have retired its strays.
     long[] codes = lookups.inUse(version, rule.strays());
-    Strings texts = lookups.forRule().decode(version, codes, Long.MAX_VALUE).orElseThrow();
+    Strings texts = lookups.decode(version, codes, Long.MAX_VALUE).orElseThrow();
     for (int row = 0; row < texts.count(); row++) {
       if (!texts.isNull(row)) {
         byId.put(ValueReader.idOf(rule.kind(), texts, row), Cells.of(texts, row));
       }
       mayBeRaw |= rule.kind() == ValueKind.UUID && texts.length(row) == Uuids.BYTES;
     }
+    return texts.nullCount() == 0;
   }
 
   boolean mayBeRaw() {

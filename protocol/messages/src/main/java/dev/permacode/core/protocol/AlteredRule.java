@@ -8,7 +8,8 @@ import dev.permacode.core.wire.Tag;
  *
  * @param number rises with every alter, and passes that of any rule which was given up
  * @param options those of {@code alter} that give the rule. Rules that are set alike have the same.
- * @param erasedMillis when its values were last erased, as far as format 5 has recorded; or 0
+ * @param erasedMillis when format 5 last erased its values, or 0. Later erasures have lists
+ *     instead.
  */
 public record AlteredRule(
     @Tag(1) long dictionary,

@@ -11,15 +11,20 @@ import java.util.Optional;
  * @param at an entry of the catalog's log, at or after that change
  * @param digest of every dictionary's identity, rule and placement
  * @param resumptions every version by which an operator had resumed a dictionary
- * @param rules those of the dictionaries that have been altered, or erased from
+ * @param rules those of the dictionaries that have been altered
  */
 public record Milestone(
     @Tag(1) Entry at,
     @Tag(2) long digest,
     @Tag(3) List<Resumption> resumptions,
-    @Tag(4) List<AlteredRule> rules) {
+    @Tag(4) List<AlteredRule> rules,
+    @Tag(value = 810, since = 6) List<LastErasure> erasures) {
   /** What a node remembers until it has heard of one. */
-  public static final Milestone NONE = new Milestone(new Entry(0, 0), 0, List.of(), List.of());
+  public static final Milestone NONE =
+      new Milestone(new Entry(0, 0), 0, List.of(), List.of(), List.of());
+
+  /** So that the erasure is missed even if the witness is lost along with it. */
+  public record LastErasure(@Tag(1) long dictionary, @Tag(2) long list) {}
 
   public record Entry(@Tag(1) long term, @Tag(2) long index) {}
 

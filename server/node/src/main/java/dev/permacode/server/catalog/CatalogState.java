@@ -19,6 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,10 @@ final class CatalogState {
   final Map<Long, UnfinishedRestore> restores = new LinkedHashMap<>();
   final Map<Long, LastBackup> backups = new LinkedHashMap<>();
   final Map<Long, WitnessedVersion> witnessed = new LinkedHashMap<>();
+
+  /** By origin, the erasure lists that a dictionary has lacked, or had when it was dropped. */
+  final Map<Long, Set<Long>> notedLists = new TreeMap<>();
+
   Spool spool;
   long lastAttempt;
   long[] formerClusters = {};
@@ -66,6 +73,11 @@ final class CatalogState {
       throw Topology.noSuchDictionary();
     }
     return log;
+  }
+
+  Set<Long> notedListsOf(long dictionary) {
+    return notedLists.computeIfAbsent(
+        topology.layout(dictionary).spec().origin(), _ -> new TreeSet<>());
   }
 
   void closeAll(String evidence) {

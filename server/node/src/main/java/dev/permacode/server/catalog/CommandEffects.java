@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What each command does to the catalog, under its monitor. */
 final class CommandEffects {
@@ -70,6 +71,7 @@ final class CommandEffects {
       case Command.ErasureLost lost ->
           state.closures.computeIfPresent(
               lost.dictionary(), (_, it) -> it.withLostErasure(lost.erasedMillis()));
+      case Command.NoteLists note -> noteLists(note);
       case Command.Resume resume -> resume(resume);
       case Command.HoldLoads held -> holdLoads(held.hold());
       case Command.Erase erase -> erase(erase);
@@ -133,6 +135,9 @@ final class CommandEffects {
     long highestLost =
         Math.max(drop.highestLost(), catalog.closure(id).map(Closure::highestCode).orElse(0L));
     long highest = Math.max(catalog.head(id).size(), highestLost);
+    if (catalog.isAtLevel(6)) {
+      state.notedListsOf(id).addAll(state.log(id).lists.keySet());
+    }
     state.topology =
         Topologies.drop(
             state.topology,
@@ -218,6 +223,12 @@ final class CommandEffects {
         && !(erase.sparesStrays() && state.log(id).rules.hasStraysSince(erase.at().version()))) {
       state.log(id).erase(erase);
     }
+  }
+
+  private void noteLists(Command.NoteLists note) {
+    Set<Long> noted = state.notedListsOf(note.dictionary());
+    Arrays.stream(note.lacked()).forEach(noted::add);
+    Arrays.stream(note.givenUp()).forEach(noted::remove);
   }
 
   private void holdLoads(Hold hold) {

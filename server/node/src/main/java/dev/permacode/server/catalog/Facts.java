@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -175,9 +176,7 @@ public final class Facts {
         previous = version;
       }
     }
-    long erasure = catalog.lastErasure(request.dictionary());
-    long era = catalog.lineage(request.dictionary()).eraOf(erasure);
-    return new Reply.Located(spreads, erasure, era, false);
+    return new Reply.Located(spreads);
   }
 
   public Reply.Changes history(CatalogRequest.History request) {
@@ -217,7 +216,16 @@ public final class Facts {
       through = bytes < MAX_RECORD_BYTES ? through : versions.get(next);
     }
     Lineage lineage = catalog.lineage(dictionary).through(catalog.head(dictionary, through));
-    return new Reply.Erased(shards.build().toArray(), positions.build().toArray(), lineage);
+    long last = through;
+    long[] lists =
+        catalog.read(
+            dictionary,
+            log ->
+                log.lists.entrySet().stream()
+                    .filter(it -> it.getValue() > request.after() && it.getValue() <= last)
+                    .mapToLong(Map.Entry::getKey)
+                    .toArray());
+    return new Reply.Erased(shards.build().toArray(), positions.build().toArray(), lineage, lists);
   }
 
   public Reply.Records records(CatalogRequest.ReadRecords request) {
@@ -225,10 +233,7 @@ public final class Facts {
     if (!catalog.knows(request.dictionary(), request.through())) {
       throw request.through().notInThisHistory();
     }
-    if (catalog.lastErasure(request.dictionary()) > request.through().version()) {
-      // The backup will lack that one.
-      rules = rules.withErasedMillis(Math.max(0, rules.erasedMillis() - 1));
-    }
+
     List<byte[]> frames = new ArrayList<>();
     int bytes = 0;
     for (long version = request.from();

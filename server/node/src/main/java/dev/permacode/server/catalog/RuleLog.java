@@ -115,8 +115,8 @@ final class RuleLog {
   }
 
   /**
-   * It rises with each erasure, whatever the clocks do. A held restore's must not pass for its
-   * original's.
+   * For format 5's erasures. It rises with each, whatever the clocks do. A held restore's must not
+   * pass for its original's.
    */
   void noteErasure(long millis) {
     erasedMillis = Math.max(erasedMillis + 1, restored.isPresent() ? 0 : millis);

@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.Frame;
 import dev.permacode.records.SealedVersions;
 import dev.permacode.records.StoredHead;
@@ -156,7 +157,11 @@ final class SealedRecords {
         Version version = record.version();
         landmarks.add(
             new SealedVersions.Landmark(
-                record.kind(), record.parent(), StoredHead.of(version.head()), version.added()));
+                record.kind(),
+                record.parent(),
+                StoredHead.of(version.head()),
+                version.added(),
+                record.erased().map(ErasedPlaces::list).orElse(0L)));
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.CatalogSnapshot;
 import dev.permacode.records.Frame;
+import dev.permacode.records.NotedLists;
 import dev.permacode.records.SealedVersions;
 import dev.permacode.records.StoredKind;
 import dev.permacode.records.StoredTopology;
@@ -16,7 +17,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 
 /** Saves the catalog and reads it back. Nothing is applied meanwhile, and readers need not wait. */
 final class Snapshots {
@@ -114,7 +117,14 @@ final class Snapshots {
         List.copyOf(state.restores.values()),
         List.copyOf(state.backups.values()),
         state.logs.values().stream().flatMap(log -> log.sealed.saved().stream()).toList(),
-        List.copyOf(state.witnessed.values()));
+        List.copyOf(state.witnessed.values()),
+        state.notedLists.entrySet().stream()
+            .filter(it -> !it.getValue().isEmpty())
+            .map(
+                it ->
+                    new NotedLists(
+                        it.getKey(), it.getValue().stream().mapToLong(id -> id).toArray()))
+            .toList());
   }
 
   void restore(InputStream stream) throws IOException {
@@ -158,6 +168,13 @@ final class Snapshots {
         log.append(readFrame(in, VersionRecord.class));
       }
     }
+    state.notedLists.clear();
+    saved
+        .notedLists()
+        .forEach(
+            it ->
+                state.notedLists.put(
+                    it.origin(), new TreeSet<>(Arrays.stream(it.lists()).boxed().toList())));
     if (!saved.halted().isEmpty()) {
       state.closeAll(saved.halted());
     }

@@ -20,10 +20,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -43,6 +45,9 @@ final class VersionLog {
 
   /** The versions that erased strings. */
   final NavigableSet<Long> erasures = new TreeSet<>();
+
+  /** Those versions by the ids of their lists, the oldest first. */
+  final SequencedMap<Long, Long> lists = new LinkedHashMap<>();
 
   private final long[] shardDigests;
   private final long[] shardSizes;
@@ -69,7 +74,14 @@ final class VersionLog {
     System.arraycopy(saved.shardDigests(), 0, shardDigests, 0, shardDigests.length);
     saved.landmarks().stream()
         .filter(each -> each.kind() == VersionRecord.Kind.ERASE)
-        .forEach(each -> erasures.add(each.head().version()));
+        .forEach(each -> noteErasure(each.head().toHead(), each.list()));
+  }
+
+  /** An earlier release's erasure has its version's digest as the id of its list. */
+  private void noteErasure(Head version, long list) {
+    long id = list == 0 ? version.digest() : list;
+    erasures.add(version.version());
+    lists.put(id, version.version());
   }
 
   Head head() {
@@ -163,7 +175,7 @@ final class VersionLog {
   void erase(Command.Erase word) {
     if (find(word.places().loadId()).isEmpty()) {
       append(VersionRecord.erase(head(), word, ownEra(word.era())));
-      // Which is so from format 5 on.
+      // Only format 5 dated its erasures.
       if (word.sparesStrays()) {
         rules.noteErasure(word.timeMillis());
       }
@@ -183,7 +195,7 @@ final class VersionLog {
             record.weight(),
             keep(Codec.encode(VersionRecord.class, record))));
     changedMillis = record.timeMillis();
-    record.erased().ifPresent(_ -> erasures.add(head().version()));
+    record.erased().ifPresent(places -> noteErasure(head(), places.list()));
     record.addTo(shardSizes, shardDigests);
   }
 

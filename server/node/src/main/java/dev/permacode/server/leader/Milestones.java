@@ -44,7 +44,8 @@ final class Milestones {
               new Milestone.Entry(at.term(), at.index()),
               now.digest(),
               now.resumptions(),
-              now.rules());
+              now.rules(),
+              now.erasures());
     }
     return current;
   }

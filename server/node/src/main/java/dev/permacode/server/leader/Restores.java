@@ -16,7 +16,7 @@ import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.LostErasures;
+import dev.permacode.server.legacy.DatedErasures;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -78,7 +78,7 @@ final class Restores {
     return new Command.BeginRestore(
         new Command.Create(layout),
         StoredHead.of(request.target()),
-        LostErasures.rulesToRestore(request, rules, newestErasure)
+        DatedErasures.rulesToRestore(request, rules, newestErasure)
             .withSpellings(Spellings::sealed));
   }
 

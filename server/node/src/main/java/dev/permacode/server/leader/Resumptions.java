@@ -17,7 +17,6 @@ import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredPosition;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.LostErasures;
 import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -62,7 +61,7 @@ final class Resumptions {
       boolean witnessIsMissing,
       Incarnations elsewhere,
       List<AlteredRule> witnessed,
-      long newestErasure) {
+      boolean lacksUnlistedErasure) {
     if (witnessIsMissing) {
       LostHistory.requireRightToGiveUp("the missing witness", request);
     }
@@ -107,7 +106,11 @@ final class Resumptions {
       if (!lostRules.isEmpty() && !request.oldRule()) {
         throw LostHistory.ruleRefusal(request.name(), lostRules, catalog.alteredRule(dictionary));
       }
-      LostErasures.requireWord(request, catalog.alteredRule(dictionary), newestErasure);
+      if (lacksUnlistedErasure && !request.eraseAgain()) {
+        throw PermacodeException.invalid(
+            "'%s' lacks an erasure that has no list in the witness, so its values would be back. Either an earlier release made it, or the witness has lost the list. To go on, add --erase-again, and then repeat that erasure."
+                .formatted(request.name()));
+      }
       requireEveryShard(layout, before.head());
       long token =
           Digests.fold(

@@ -49,7 +49,7 @@ final class Sightings {
       record(who, isOld, unknown);
       if (!milestones.isHeld(seen)) {
         hearRules(who, seen.rules());
-        seen.rules().forEach(it -> hearErasure(it.dictionary(), it.erasedMillis()));
+        seen.erasures().forEach(this::hearErasure);
       }
       lost.compute(node, (_, _) -> unknown.isEmpty() ? null : unknown);
     } catch (PermacodeException e) {
@@ -83,9 +83,17 @@ final class Sightings {
   }
 
   /** Notes one that a stopped dictionary lacks, since whoever told of it may go away. */
-  void hearErasure(long dictionary, long millis) {
-    if (catalog.isNewsOfAnErasure(dictionary, millis)) {
-      office.propose(new Command.ErasureLost(dictionary, millis));
+  private void hearErasure(Milestone.LastErasure seen) {
+    long id = seen.dictionary();
+    boolean isNews;
+    synchronized (catalog) {
+      isNews =
+          catalog.closure(id).isPresent()
+              && !catalog.erasureLists(id).contains(seen.list())
+              && !catalog.lackedLists(id).contains(seen.list());
+    }
+    if (isNews) {
+      office.propose(new Command.NoteLists(id, new long[] {seen.list()}, new long[0]));
     }
   }
 

@@ -7,15 +7,10 @@ import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.protocol.Layout;
-import dev.permacode.core.protocol.NodeRequest;
-import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
-import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.records.WitnessedVersion;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.LostErasures;
 import dev.permacode.server.catalog.LostHistory;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Standing;
@@ -55,7 +50,7 @@ final class WitnessKeeper {
 
   private final Office office;
   private final Catalog catalog;
-  private final Sightings sightings;
+
   private final Witness witness;
   private final Standing standing;
   private final WitnessRound round;
@@ -84,7 +79,7 @@ final class WitnessKeeper {
   WitnessKeeper(Office office, Sightings sightings, Witness witness) {
     this.office = office;
     this.catalog = office.catalog;
-    this.sightings = sightings;
+
     this.witness = witness;
     this.standing = new Standing(catalog);
     this.round = new WitnessRound(office, sightings, witness);
@@ -120,8 +115,7 @@ final class WitnessKeeper {
           round.run(
               held -> {
                 noteInCatalog(held.values());
-                lackingErasures()
-                    .forEach(it -> sightings.hearErasure(it.id(), newestErasure(it, false)));
+
                 records = Optional.of(held);
                 dropsRecorded = drops;
                 noteTimeOfRound(office.scheduler.since(start));
@@ -147,10 +141,6 @@ final class WitnessKeeper {
     if (!newer.isEmpty()) {
       office.propose(new Command.NoteWitnessed(newer));
     }
-  }
-
-  private long notedErasure(long dictionary) {
-    return catalog.closure(dictionary).map(Closure::erasedMillis).orElse(0L);
   }
 
   /** A check waits for the round that runs, and then for its own. */
@@ -377,46 +367,17 @@ final class WitnessKeeper {
     return all;
   }
 
-  /** As in {@link LostErasures#newest}. Other clusters count for a restore, until it is resumed. */
-  long newestErasure(DictionarySpec spec, boolean isFreshRestore) {
-    List<WitnessEntry.Reached> witnessed = new ArrayList<>(round.carried());
-    witnessed.addAll(round.successors());
+  /** The records of histories that the catalog lacks. Other clusters' count for a fresh restore. */
+  List<Reached> otherHistories(boolean isFreshRestore) {
+    List<Reached> all = new ArrayList<>(round.carried());
+    all.addAll(round.successors());
     if (isFreshRestore) {
       witness
           .files()
           .ofStrangers(office.consensus.identity(), witness.originOf(catalog))
-          .forEach(each -> witnessed.addAll(each.reached()));
+          .forEach(each -> all.addAll(each.reached()));
     }
-    return Math.max(
-        notedErasure(spec.id()),
-        LostErasures.newest(spec, witnessed, catalog.topology().dropped()));
-  }
-
-  /** Whether it is stopped without one that is known of. It waits only for the first round. */
-  boolean lacksAnErasure(long dictionary) {
-    await(this::hasTried);
-    return lackingErasures().stream().anyMatch(it -> it.id() == dictionary);
-  }
-
-  private boolean hasTried() {
-    return last.request() > 0;
-  }
-
-  private List<DictionarySpec> lackingErasures() {
-    synchronized (catalog) {
-      return catalog.topology().layouts().stream()
-          .map(Layout::spec)
-          .filter(it -> isStopped(it.id()))
-          .filter(it -> newestErasure(it, false) > catalog.erasedMillis(it.id()))
-          .toList();
-    }
-  }
-
-  NodeRequest.Pulse.Erasures wordOnErasures() {
-    // First, so that a round which ends meanwhile is not taken to have found nothing.
-    boolean awaitsWitness = !hasTried();
-    return new NodeRequest.Pulse.Erasures(
-        lackingErasures().stream().mapToLong(DictionarySpec::id).toArray(), awaitsWitness);
+    return all;
   }
 
   /** By the last check. */

@@ -5,6 +5,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
@@ -12,6 +13,8 @@ import dev.permacode.storage.Erased;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
 import java.lang.System.Logger.Level;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -31,10 +34,13 @@ final class Erasures {
   private final Consumer<Lineage> history;
   private final Permits fetching;
   private final AtomicLong heardOf = new AtomicLong();
-  private volatile Known known = new Known(0, Set.of());
+  private volatile Known known = new Known(0, Set.of(), Set.of());
 
-  /** The files have been told of all that the versions up to this one erased in these shards. */
-  private record Known(long version, Set<Integer> shards) {}
+  /**
+   * The files have been told of all that the versions up to this one erased in these shards. Those
+   * versions carry out these lists.
+   */
+  private record Known(long version, Set<Integer> shards, Set<Long> lists) {}
 
   /** {@code history} hears which history they are of, and throws if it is not this node's. */
   Erasures(Machine machine, Holdings holdings, Consumer<Lineage> history) {
@@ -71,9 +77,15 @@ final class Erasures {
   }
 
   /** Before a decode: any value may be among those of an erasure that is yet to be fetched. */
-  void requireKnown(NodeRequest.Decode decode) {
-    if (decode.erasure() > known.version) {
-      fetchForReader(decode.erasure(), decode.erasureEra() == 0);
+  void requireKnown(Lease lease) {
+    if (lease.erasure() > known.version) {
+      try {
+        fetching.run(() -> fetch(Math.max(lease.erasure(), known.version)));
+      } catch (PermacodeException e) {
+        e.rethrowUnless(Kind.NOT_FOUND);
+        throw PermacodeException.unavailable(
+            "The catalog has just lost the erasure of version " + lease.erasure() + ".");
+      }
     }
     long version = heardOf.get();
     if (version > known.version) {
@@ -82,35 +94,40 @@ final class Erasures {
     }
   }
 
-  /** A reader's word holds up only its own reads. */
-  private void fetchForReader(long version, boolean isFromWitness) {
-    try {
-      fetching.run(() -> fetch(Math.max(version, known.version)));
-    } catch (PermacodeException itWentWithLostHistory) {
-      itWentWithLostHistory.rethrowUnless(Kind.NOT_FOUND);
-      if (isFromWitness) {
-        throw PermacodeException.unavailable(
-            "The catalog lacks the erasure of version " + version + ", which the witness has.");
-      }
-    }
+  /** The lease's lists that the files have not been told of. */
+  List<Long> listsLacked(Lease lease) {
+    Set<Long> own = known.lists;
+    return Arrays.stream(lease.lists()).boxed().filter(id -> !own.contains(id)).toList();
   }
 
   private void fetch(long version) {
     Set<Integer> shards = holdings.shardsEverHere();
     int[] numbers = shards.stream().mapToInt(shard -> shard).sorted().toArray();
+    Set<Long> lists = new HashSet<>(known.lists);
     if (holdings.erased().hasChanged()) {
       AtomicReference<Erased> all = new AtomicReference<>(Erased.NONE);
-      list(0, version, numbers, some -> all.set(all.get().plus(some.shards(), some.positions())));
+      list(
+          0,
+          version,
+          numbers,
+          lists,
+          some -> all.set(all.get().plus(some.shards(), some.positions())));
       holdings.replaceErased(all.get());
       LOG.log(Level.WARNING, "The list of erased codes had changed. Test this machine's memory.");
     } else {
       long after = shards.equals(known.shards) ? known.version : 0;
-      list(after, version, numbers, some -> holdings.noteErased(some.shards(), some.positions()));
+      list(
+          after,
+          version,
+          numbers,
+          lists,
+          some -> holdings.noteErased(some.shards(), some.positions()));
     }
-    known = new Known(version, shards);
+    known = new Known(version, shards, lists);
   }
 
-  private void list(long after, long upTo, int[] shards, Consumer<Reply.Erased> pages) {
+  private void list(
+      long after, long upTo, int[] shards, Set<Long> lists, Consumer<Reply.Erased> pages) {
     for (long reached = after; reached < upTo; ) {
       Reply.Erased some =
           machine
@@ -118,6 +135,7 @@ final class Erasures {
               .ask(new CatalogRequest.ListErased(holdings.spec().id(), reached, upTo, shards));
       history.accept(some.lineage());
       pages.accept(some);
+      Arrays.stream(some.lists()).forEach(lists::add);
       reached = some.lineage().head().version();
     }
   }

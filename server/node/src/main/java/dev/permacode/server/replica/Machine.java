@@ -5,6 +5,7 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.WorkQueue;
+import dev.permacode.server.lease.Leases;
 import dev.permacode.storage.cache.Cache;
 
 /**
@@ -19,6 +20,7 @@ record Machine(
     Disk disk,
     Cache cache,
     Membership membership,
+    Leases leases,
     SeenVersions seenVersions,
     Throttle throttle,
     long memoryBytes,
@@ -39,6 +41,7 @@ record Machine(
       Scheduler scheduler,
       Disk disk,
       Membership membership,
+      Leases leases,
       SeenVersions seenVersions,
       long memoryBytes,
       long cacheBytes) {
@@ -49,6 +52,7 @@ record Machine(
         disk,
         new Cache(scheduler, disk, cacheBytes),
         membership,
+        leases,
         seenVersions,
         new Throttle(scheduler, membership::isInAShardWithNoMajority),
         memoryBytes,

@@ -121,6 +121,24 @@ final class ReplicaLookups {
     return new Reply.Blocks(holdings.decode(chainsOf(shards, codes, decode.at()), shards, codes));
   }
 
+  Reply.Fingerprints fingerprint(NodeRequest.Fingerprint wanted) {
+    long[] positions = wanted.positions();
+    Chain[] chains = chainsOf(wanted.shards(), positions, wanted.at());
+    long[] codes = new long[positions.length];
+    long[] fingerprints = new long[positions.length];
+    for (int done = 0; done < positions.length; ) {
+      Strings some =
+          holdings.readStored(
+              Arrays.copyOfRange(chains, done, chains.length),
+              Arrays.copyOfRange(positions, done, positions.length));
+      for (int row = 0; row < some.count(); row++, done++) {
+        codes[done] = some.label(row).codeAt(positions[done]);
+        fingerprints[done] = hash.fingerprint(some, row);
+      }
+    }
+    return new Reply.Fingerprints(codes, fingerprints);
+  }
+
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {
     Chain[] chains = chainsOf(read.shards(), read.codes(), read.at());
 

@@ -62,7 +62,7 @@ final class ShardHistory {
     return lineage.contains(version);
   }
 
-  /** Having come as far as a reader's erasure says nothing if that was in another history. */
+  /** Having come as far as the leader's erasure says nothing if that was in another history. */
   void requireSameErasure(long version, long era) {
     Lineage own = lineage;
     if (era != 0 && version <= own.head().version() && own.eraOf(version) != era) {

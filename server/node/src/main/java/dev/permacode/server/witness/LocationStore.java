@@ -16,12 +16,18 @@ import java.util.function.BooleanSupplier;
 public final class LocationStore implements WitnessStore {
   private final Location folder;
   private final BooleanSupplier isUnmounted;
+  private final Optional<Location> outer;
 
   public LocationStore(Location folder) {
     this(folder, () -> false);
   }
 
   public LocationStore(Location folder, BooleanSupplier isUnmounted) {
+    this(folder, isUnmounted, Optional.empty());
+  }
+
+  private LocationStore(Location folder, BooleanSupplier isUnmounted, Optional<Location> outer) {
+    this.outer = outer;
     this.folder = folder;
     this.isUnmounted = isUnmounted;
   }
@@ -58,6 +64,10 @@ public final class LocationStore implements WitnessStore {
   @Override
   public void create(String name, byte[] bytes) {
     try {
+      if (outer.isPresent()) {
+        folder.makeLikeParent(Audience.EVERYONE);
+        outer.get().flush();
+      }
       folder.resolve(name).create(Audience.EVERYONE, bytes);
       folder.flush();
     } catch (IOException e) {
@@ -72,6 +82,11 @@ public final class LocationStore implements WitnessStore {
     } catch (IOException e) {
       throw failure("delete from", e);
     }
+  }
+
+  @Override
+  public WitnessStore inside(String name) {
+    return new LocationStore(folder.resolve(name), isUnmounted, Optional.of(folder));
   }
 
   private PermacodeException failure(String verb, IOException cause) {

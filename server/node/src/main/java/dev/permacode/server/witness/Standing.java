@@ -68,7 +68,8 @@ public final class Standing {
         catalog.restoredRule(id).isPresent(),
         catalog.lastErasure(id),
         catalog.alteredRule(id).erasedMillis(),
-        0);
+        0,
+        catalog.lastErasureList(id));
   }
 
   /**

@@ -1,123 +1,62 @@
 package dev.permacode.server.witness;
 
-import dev.permacode.core.PermacodeException;
-import dev.permacode.core.env.Deadline;
-import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Lease;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
-import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
- * What a node that hears no leader can learn from the witness. It can't tell a cut from an outage,
- * in which pinned reads go on, but the witness shows what others have done without it.
+ * What a node that hears no leader has read in the witness. It can't tell a cut from an outage, in
+ * which pinned reads go on, but the witness shows what others have done without it.
  */
 public final class Tidings {
-  /** Two pulses of the largest cluster. */
-  private static final Duration SILENCE = Duration.ofSeconds(2);
+  private final List<Reached> records;
+  private final ErasureFiles.Listing erasures;
 
-  private final Scheduler scheduler;
-  private volatile Deadline nextPulse;
-  private volatile Map<String, WitnessEntry> entries = Map.of();
-  private volatile long[] lackingErasures = {};
-
-  /** Ends with the first word of the leader or the witness. The node's disk may be an old one. */
-  private volatile Deadline firstWord;
-
-  Tidings(Scheduler scheduler) {
-    this.scheduler = scheduler;
-    this.nextPulse = new Deadline(scheduler, Duration.ZERO);
-    this.firstWord = new Deadline(scheduler, SILENCE);
+  private Tidings(List<Reached> records, ErasureFiles.Listing erasures) {
+    this.records = records;
+    this.erasures = erasures;
   }
 
-  void notePulse(NodeRequest.Pulse pulse) {
-    if (pulse.erasures().awaitsWitness()) {
-      lackingErasures =
-          LongStream.concat(
-                  Arrays.stream(lackingErasures), Arrays.stream(pulse.erasures().lackedBy()))
-              .distinct()
-              .toArray();
-      return;
+  /**
+   * Only voters know the name that their cluster has there. Others give 0, and go by all entries.
+   */
+  public static Tidings read(WitnessFiles files, ErasureFiles erasures, long cluster) {
+    ErasureFiles.Listing lists = erasures.list();
+    WitnessFiles.Contents all = files.read(cluster, 0);
+    Map<String, WitnessEntry> entries =
+        all.entries().isEmpty() ? files.readStrangers(all, Set.of()) : all.entries();
+    List<Reached> records = new ArrayList<>();
+    for (WitnessEntry entry : entries.values()) {
+      Set<Long> present =
+          entry.dictionaries().stream().map(Reached::dictionary).collect(Collectors.toSet());
+      records.addAll(entry.dictionaries());
+      entry.lost().stream().filter(it -> !present.contains(it.dictionary())).forEach(records::add);
     }
-    lackingErasures = pulse.erasures().lackedBy();
-    nextPulse =
-        new Deadline(
-            scheduler, pulse.resting() ? NodeRequest.SamePulse.INTERVAL.plus(SILENCE) : SILENCE);
-    entries = Map.of();
-    firstWord = new Deadline(scheduler, Duration.ZERO);
+    return new Tidings(records, lists);
   }
 
-  /** Only voters know the name that their cluster has there. Others go by all entries. */
-  void readIfCutOff(WitnessFiles files, long cluster) {
-    if (nextPulse.passed()) {
-      WitnessFiles.Contents all = files.read(cluster, 0);
-      Map<String, WitnessEntry> read =
-          new TreeMap<>(
-              all.entries().isEmpty() ? files.readStrangers(all, Set.of()) : all.entries());
-      // A cluster whose entry can't be read this time has taken nothing back.
-      Set<Long> heard =
-          read.keySet().stream().map(WitnessFiles::clusterOf).collect(Collectors.toSet());
-      entries.forEach(
-          (name, entry) -> {
-            if (!heard.contains(WitnessFiles.clusterOf(name))) {
-              read.put(name, entry);
-            }
-          });
-      entries = read;
-      firstWord = new Deadline(scheduler, Duration.ZERO);
+  /** None if it doesn't know the dictionary: an empty or unmounted witness proves nothing. */
+  public Optional<Lease> leaseOf(long dictionary) {
+    List<Reached> own = records.stream().filter(it -> it.dictionary() == dictionary).toList();
+    if (own.isEmpty()) {
+      return Optional.empty();
     }
-  }
-
-  /** Whether it has been renamed or dropped since. */
-  public boolean hasLostItsName(DictionarySpec spec) {
-    return entries.values().stream()
-        .flatMap(
-            entry ->
-                Stream.concat(
-                        entry.dictionaries().stream(),
-                        entry.lost().stream().filter(Reached::isDropped))
-                    .filter(it -> it.dictionary() == spec.id())
-                    .limit(1))
-        .anyMatch(it -> it.isDropped() || it.renames() > spec.formerNames().size());
-  }
-
-  /** Refuses a decode that could show an erased value, or adds the erasure that it must heed. */
-  public NodeRequest.Decode admit(NodeRequest.Decode decode) {
-    if (!firstWord.passed()) {
-      throw PermacodeException.unavailable("It is starting, and has yet to hear of erasures.");
-    }
-    // Before the leader's list, which takes its place.
-    long erasure = lastErasure(decode.dictionary());
-    if (Arrays.stream(lackingErasures).anyMatch(it -> it == decode.dictionary())) {
-      throw PermacodeException.unavailable(
-          "The dictionary has lost an erasure, so decoding could show erased values. See 'permacode status'.");
-    }
-    return decode.knowingErasure(erasure);
-  }
-
-  /** The version of the newest that they tell of, or 0. */
-  private long lastErasure(long dictionary) {
-    return entries.values().stream()
-        .flatMap(entry -> entry.dictionaries().stream())
-        .filter(it -> it.dictionary() == dictionary)
-        .mapToLong(Reached::lastErasure)
-        .max()
-        .orElse(0);
-  }
-
-  public String nameOf(DictionarySpec spec) {
-    if (hasLostItsName(spec)) {
-      throw PermacodeException.unavailable(
-          "It is cut off from the catalog, and has missed a rename or drop of the dictionary.");
-    }
-    return spec.name();
+    Set<Long> lists = erasures.lists(own.getFirst().origin());
+    own.stream().map(Reached::lastList).filter(id -> id != 0).forEach(lists::add);
+    return Optional.of(
+        new Lease(
+            Lease.LONGEST.toMillis(),
+            own.stream().mapToInt(Reached::renames).max().orElseThrow(),
+            own.stream().anyMatch(Reached::isDropped),
+            0,
+            0,
+            lists.stream().mapToLong(id -> id).toArray(),
+            ""));
   }
 }

@@ -53,6 +53,10 @@ public final class Witness {
     return new WitnessFiles(store);
   }
 
+  public ErasureFiles erasures() {
+    return new ErasureFiles(store);
+  }
+
   @Override
   public String toString() {
     return store.toString();

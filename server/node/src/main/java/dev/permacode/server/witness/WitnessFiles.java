@@ -338,6 +338,10 @@ public final class WitnessFiles {
     return !lacked.isEmpty();
   }
 
+  static String labelOf(long cluster, long identity) {
+    return name(cluster, identity, LABEL);
+  }
+
   public void label(long cluster, long identity) {
     store.create(name(cluster, identity, LABEL), new byte[0]);
   }

@@ -25,8 +25,14 @@ public interface WitnessStore {
   /** Empty if the file has gone. */
   Optional<byte[]> read(String name);
 
-  /** The name is new. The file appears whole or not at all, and then outlasts a power cut. */
+  /**
+   * Does nothing if the name is taken. The file appears whole or not at all, and then outlasts a
+   * power cut.
+   */
   void create(String name, byte[] bytes);
 
   void delete(String name);
+
+  /** The files in a folder of this one, which is made by the first that is created. */
+  WitnessStore inside(String folder);
 }

@@ -9,7 +9,6 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.LostErasures;
 import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.List;
@@ -37,8 +36,6 @@ public final class WitnessWatch {
   /** One look for a resume, which serves its retries too. */
   private record Reading(CompletableFuture<List<Reached>> records, Deadline stale) {}
 
-  public final Tidings tidings;
-
   private final Witness witness;
   private final Scheduler scheduler;
   private final Catalog catalog;
@@ -63,7 +60,7 @@ public final class WitnessWatch {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.consensus = consensus;
-    this.tidings = new Tidings(scheduler);
+
     this.standing = new Standing(catalog);
     this.expected = new Deadline(scheduler, Duration.ZERO);
   }
@@ -83,22 +80,12 @@ public final class WitnessWatch {
       } finally {
         reading = Optional.empty();
       }
-      readTidings(files);
       scheduler.sleep(TICK);
     }
   }
 
-  private void readTidings(WitnessFiles files) {
-    try {
-      tidings.readIfCutOff(files, consensus.identity());
-    } catch (RuntimeException e) {
-      System.getLogger(WitnessWatch.class.getName())
-          .log(System.Logger.Level.DEBUG, "The witness can't be read either.", e);
-    }
-  }
-
   public void notePulse(NodeRequest.Pulse pulse) {
-    tidings.notePulse(pulse);
+
     leaderCannotWrite = pulse.cannotWriteWitness();
   }
 
@@ -142,8 +129,6 @@ public final class WitnessWatch {
       throw PermacodeException.invalid(fork.advice());
     }
     LostHistory.requireAbove(standing.highestLostCode(spec, records), word.name(), word.after());
-    LostErasures.requireWord(
-        word, catalog.alteredRule(spec.id()), LostErasures.newest(spec, records, List.of()));
   }
 
   /** A retry takes up the reading that its first try left, so a slow store gets its time. */

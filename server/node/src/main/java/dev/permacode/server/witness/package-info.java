@@ -3,6 +3,8 @@
  * within, disks that were all restored look like a power cut, and only these files tell the two
  * apart.
  *
- * <p>{@link WitnessFiles} has the layout, and {@link Standing} holds a catalog against them.
+ * <p>{@link WitnessFiles} has the layout, and {@link Standing} holds a catalog against them. {@link
+ * ErasureFiles} has the lists of erasures, which stand apart from those. {@link Tidings} is what a
+ * node reads when it hears no leader.
  */
 package dev.permacode.server.witness;

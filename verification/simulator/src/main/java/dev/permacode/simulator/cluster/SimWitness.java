@@ -16,7 +16,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Storage outside the cluster. Its calls take time, and promise no more than they must. */
@@ -126,79 +128,102 @@ public final class SimWitness {
 
   /** It is emptied whenever {@code emptiedInTerm} first gives another term than 0 and the last. */
   public WitnessStore seenBy(SimProcess process, LongSupplier emptiedInTerm) {
-    return new WitnessStore() {
-      private long lastEmptied;
+    AtomicLong lastEmptied = new AtomicLong();
+    Runnable emptyIfDue =
+        () -> {
+          long term = emptiedInTerm.getAsLong();
+          if (term != 0 && lastEmptied.getAndSet(term) != term) {
+            entries().forEach(forgotten::add);
+            files.clear();
+          }
+        };
+    return new View(process, "", emptyIfDue);
+  }
 
-      private void emptyIfDue() {
-        long term = emptiedInTerm.getAsLong();
-        if (term != 0 && term != lastEmptied) {
-          lastEmptied = term;
-          entries().forEach(forgotten::add);
-          files.clear();
-        }
-      }
+  /** One folder, from one machine. */
+  private final class View implements WitnessStore {
+    private final SimProcess process;
+    private final String prefix;
+    private final Runnable beforeListing;
 
-      private SortedMap<String, byte[]> inSight() {
-        return health == Health.UNMOUNTED || unmountedOn.contains(process.host())
-            ? underTheMount
-            : files;
-      }
+    View(SimProcess process, String prefix, Runnable beforeListing) {
+      this.process = process;
+      this.prefix = prefix;
+      this.beforeListing = beforeListing;
+    }
 
-      // One way, there or back.
-      private void travel() {
-        process.sleep(
-            world.chance().micros(50, 10_000).plus(distances.getOrDefault(process.host(), delay)));
-        while (health == Health.HANGING) {
-          process.await(changed, Scheduler.FOREVER);
-        }
-        if (health == Health.FAILING || cutOff.contains(process.host())) {
-          throw PermacodeException.unavailable("The witness is down.");
-        }
-      }
+    private SortedMap<String, byte[]> inSight() {
+      return health == Health.UNMOUNTED || unmountedOn.contains(process.host())
+          ? underTheMount
+          : files;
+    }
 
-      @Override
-      public Set<String> names() {
-        emptyIfDue();
-        travel();
-        Set<String> names = new TreeSet<>(inSight().keySet());
-        travel();
-        names.retainAll(inSight().keySet());
-        return names;
+    // One way, there or back.
+    private void travel() {
+      process.sleep(
+          world.chance().micros(50, 10_000).plus(distances.getOrDefault(process.host(), delay)));
+      while (health == Health.HANGING) {
+        process.await(changed, Scheduler.FOREVER);
       }
+      if (health == Health.FAILING || cutOff.contains(process.host())) {
+        throw PermacodeException.unavailable("The witness is down.");
+      }
+    }
 
-      @Override
-      public Optional<byte[]> read(String name) {
-        travel();
-        if (unreadable.contains(name)) {
-          throw PermacodeException.unavailable("Can't read " + name);
-        }
-        return Optional.ofNullable(inSight().get(name));
-      }
+    private Set<String> present() {
+      return inSight().keySet().stream()
+          .filter(name -> name.startsWith(prefix) && name.indexOf('/', prefix.length()) < 0)
+          .map(name -> name.substring(prefix.length()))
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
 
-      @Override
-      public void create(String name, byte[] bytes) {
-        travel();
-        if (readOnlyOn.contains(process.host())) {
-          throw PermacodeException.unavailable("The witness is read-only.");
-        }
-        inSight().put(name, bytes);
-        writes++;
-        if (cutsOffWriters) {
-          cutOff.add(process.host());
-        }
-        travel();
-      }
+    @Override
+    public Set<String> names() {
+      beforeListing.run();
+      travel();
+      Set<String> names = present();
+      travel();
+      names.retainAll(present());
+      return names;
+    }
 
-      @Override
-      public void delete(String name) {
-        travel();
-        inSight().remove(name);
+    @Override
+    public Optional<byte[]> read(String name) {
+      travel();
+      if (unreadable.contains(prefix + name)) {
+        throw PermacodeException.unavailable("Can't read " + name);
       }
+      return Optional.ofNullable(inSight().get(prefix + name));
+    }
 
-      @Override
-      public String toString() {
-        return "/witness";
+    @Override
+    public void create(String name, byte[] bytes) {
+      travel();
+      if (readOnlyOn.contains(process.host())) {
+        throw PermacodeException.unavailable("The witness is read-only.");
       }
-    };
+      inSight().putIfAbsent(prefix + name, bytes);
+      writes++;
+      if (cutsOffWriters) {
+        cutOff.add(process.host());
+      }
+      travel();
+    }
+
+    @Override
+    public void delete(String name) {
+      travel();
+      inSight().remove(prefix + name);
+    }
+
+    @Override
+    public WitnessStore inside(String folder) {
+      return new View(process, prefix + folder + "/", beforeListing);
+    }
+
+    @Override
+    public String toString() {
+      return "/witness" + (prefix.isEmpty() ? "" : "/" + prefix);
+    }
   }
 }

@@ -2,12 +2,12 @@ package dev.permacode.simulator.workload;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
-import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Erasure;
 import dev.permacode.client.Import;
 import dev.permacode.client.Origin;
 import dev.permacode.client.Permacode;
@@ -42,12 +42,13 @@ import java.util.stream.Stream;
  * An operator loads, alters, erases, imports, renames, drops, backs up and restores at random,
  * while nodes lose power and every disk goes back to any earlier snapshot, of any history. Each
  * resume names the least code that passes, so only the witness stands in the way of a second one.
+ * No erased value may decode, whatever is restored, and no other may be hidden.
  */
 public final class HistoriesDrill {
   private static final List<String> NAMES = List.of("a", "b");
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Pattern HIGHEST = Pattern.compile("has seen codes of '.' up to (\\d+)");
-  private static final String ERASE_AGAIN = "--erase-again";
+
   private static final Pattern NULL = Pattern.compile("none-\\d+");
 
   private record Saved(String identity, Location folder) {}
@@ -128,6 +129,13 @@ public final class HistoriesDrill {
   private void act(Permacode client) {
     List<DictionaryInfo> all = client.list();
     all.forEach(told::checkState);
+    for (DictionaryInfo each : all) {
+      try {
+        decodeAll(client.dictionary(each.name()).at(each.version()), each);
+      } catch (PermacodeException refused) {
+        Recollection.require(refused.kind() != Kind.INTERNAL, refused.getMessage());
+      }
+    }
     String name = chance.oneIn(2) ? NAMES.getFirst() : chance.pick(NAMES);
     DictionaryInfo it =
         all.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
@@ -185,16 +193,7 @@ public final class HistoriesDrill {
       int chosen = chance.below(backups.size());
       cluster.world.log("operator", () -> "restores backup " + chosen + " as " + name);
       Backup backup = Backup.open(backups.get(chosen).folder(), OptionalLong.empty());
-      try {
-        RestoreRun.restore(client, backup, name, replicas, Watcher.NONE);
-      } catch (PermacodeException refused) {
-        if (!refused.getMessage().contains(ERASE_AGAIN)) {
-          throw refused;
-        }
-        told.giveUpErasures(backups.get(chosen).identity());
-        RestoreRun.restore(
-            client, backup, name, replicas, true, LocalCarrier.of(backup.location()), Watcher.NONE);
-      }
+      RestoreRun.restore(client, backup, name, replicas, Watcher.NONE);
       coverage.reachIf(hasGoneBack, Case.BACKUP_RESTORED_AFTER_LOST_HISTORY);
     }
   }
@@ -213,10 +212,20 @@ public final class HistoriesDrill {
     cluster.world.log("operator", () -> "gets code " + code);
     Snapshot latest = dictionary.latest();
     told.noteLoad(info, new Recollection.Pair(value, code), latest.rule());
-    for (long erased : told.erasedIn(info)) {
-      Recollection.require(
-          latest.decode(new Codes(new long[] {erased})).text(0) == null,
-          "an erasure was lost, and loads went on");
+    decodeAll(latest, info);
+  }
+
+  /**
+   * It may be stopped, or a restore from before an erasure, and must hide the erased values all the
+   * same.
+   */
+  private void decodeAll(Snapshot version, DictionaryInfo info) {
+    for (long code : version.codes(0, version.count()).toArray()) {
+      boolean wasErased =
+          told.checkDecoded(info, code, version.decode(new Codes(new long[] {code})).text(0));
+      coverage.reachIf(
+          wasErased && info.state() != DictionaryInfo.State.OPEN,
+          Case.ERASED_VALUE_HIDDEN_WHILE_STOPPED_OR_HELD);
     }
   }
 
@@ -232,8 +241,19 @@ public final class HistoriesDrill {
 
   private void erase(Permacode client, DictionaryInfo info) {
     Snapshot latest = client.dictionary(info.name()).latest();
-    for (long code : latest.codes(Math.max(0, latest.count() - 1), latest.count()).toArray()) {
-      latest.erase(new Codes(new long[] {code}));
+    long index = chance.below((int) Math.max(1, latest.count()));
+    for (long code : latest.codes(index, index + 1).toArray()) {
+      boolean wasInDoubt = told.beginErasing(info, code);
+      Erasure erasure;
+      try {
+        erasure = latest.erase(new Codes(new long[] {code}));
+      } catch (PermacodeException failure) {
+        if (failure.kind() != Kind.OUTCOME_UNKNOWN && !wasInDoubt) {
+          told.noteErasureRefused(info, code);
+        }
+        throw failure;
+      }
+      erasure.awaitHidden();
       told.noteErased(info, code);
     }
   }
@@ -254,15 +274,12 @@ public final class HistoriesDrill {
   private void resume(Permacode client, DictionaryInfo info) {
     long after = info.size();
     boolean oldRule = false;
-    boolean eraseAgain = false;
+
     for (int tries = 0; tries < 6; tries++) {
       try {
         boolean onlyHeld =
             info.state() == DictionaryInfo.State.HELD && after == info.size() && !oldRule;
-        if (eraseAgain) {
-          client.resumeToEraseAgain(
-              info.name(), onlyHeld ? OptionalLong.empty() : OptionalLong.of(after), oldRule);
-        } else if (oldRule) {
+        if (oldRule) {
           client.resumeUnderOldRule(info.name(), after);
         } else if (onlyHeld) {
           client.resume(info.name());
@@ -278,9 +295,7 @@ public final class HistoriesDrill {
         Matcher highest = HIGHEST.matcher(advice);
         if (highest.find()) {
           after = Long.parseLong(highest.group(1));
-        } else if (advice.contains(ERASE_AGAIN)) {
-          told.giveUpErasures(info.identity());
-          eraseAgain = true;
+
         } else if (advice.contains("The lost rule")) {
           addNulls(client, info.name(), NULL.matcher(advice).results().map(MatchResult::group));
           oldRule = true;

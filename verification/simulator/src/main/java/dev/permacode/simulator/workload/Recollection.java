@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What clients were told in all the histories of a {@link HistoriesDrill}. */
 final class Recollection {
@@ -22,6 +23,7 @@ final class Recollection {
   private final Map<Place, String> byName = new LinkedHashMap<>();
   private final Map<String, Set<String>> nulls = new HashMap<>();
   private final Set<Place> erased = new LinkedHashSet<>();
+  private final Set<Place> mayBeErased = new HashSet<>();
   private final Set<Long> tookLoads = new HashSet<>();
 
   static void require(boolean holds, String otherwise) {
@@ -71,15 +73,25 @@ final class Recollection {
     erased.add(new Place(dictionary.identity(), code));
   }
 
-  long[] erasedIn(DictionaryInfo dictionary) {
-    return erased.stream()
-        .filter(it -> it.owner().equals(dictionary.identity()))
-        .mapToLong(Place::code)
-        .toArray();
+  /** Returns whether it may have been erased before. */
+  boolean beginErasing(DictionaryInfo dictionary, long code) {
+    return !mayBeErased.add(new Place(dictionary.identity(), code));
   }
 
-  void giveUpErasures(String identity) {
-    erased.removeIf(it -> it.owner().equals(identity));
+  void noteErasureRefused(DictionaryInfo dictionary, long code) {
+    mayBeErased.remove(new Place(dictionary.identity(), code));
+  }
+
+  /** Returns whether the code's value was erased. */
+  boolean checkDecoded(DictionaryInfo dictionary, long code, @Nullable String value) {
+    Place place = new Place(dictionary.identity(), code);
+    require(
+        value != null || mayBeErased.contains(place),
+        "code %d is null, though it was never erased".formatted(code));
+    require(
+        value == null || !erased.contains(place),
+        "the erased code %d decodes to %s".formatted(code, value));
+    return erased.contains(place);
   }
 
   void noteRestoreOfDisks() {

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# No witness. The voter's disk goes back to before an erasure, which the other nodes tell of. The stopped dictionary is dropped and its older backup restored: nothing asks for --erase-again.
-# Cause: Dropped keeps the catalog's own erasedMillis, and not the one that ErasureLost noted in the closure.
-# Right: erasing.md, restore is refused if the cluster knows of a later erasure. CONTROL=1 leaves the voter's disk alone.
+# The disks go back to before an erasure. decode is refused, but alter prints the erased value and its code in a refusal.
+# Right: nothing shows the value. CONTROL=1 leaves the disk alone.
 # Run from a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is not; 2: the steps could not be taken.
 set -u
 P=${PORT:?}
@@ -47,33 +46,22 @@ found() {
 code() { printf '%s\n' "${@:2}" | on $1 load ${D:-d} - --out - --timeout 15 | grep -x '[0-9][0-9]*'; }
 mk() { must on $1 create ${D:-d} --shards 1 --replicas 1 "${@:2}"; }
 erase() { printf '%s\n' "${@:2}" >erase.txt && on $1 erase ${D:-d} erase.txt --confirm ${D:-d}; }
-WITNESS=none
-SEEDS=$(ad 0)
 up 0
-up 1
-up 2
 found 0
-for _ in $(seq 20); do if on 0 create d --shards 1 --replicas 3; then break; else sleep 1; fi; done
-must code 0 ann
-must on 0 backup d --to bk
+mk 0 --as bytes
+must code 0 $'\xc2\xa0'15551234567 18
 end TERM 0
-cp -a n0 snapshot
+cp -a n0 old
 up 0
-must erase 0 ann
-if [[ -z $CONTROL ]]; then
+must erase 0 $'\xc2\xa0'15551234567
+[[ -n $CONTROL ]] || {
   end TERM 0
   rm -rf n0
-  cp -a snapshot n0
+  mv old n0
   up 0
-  for _ in $(seq 20); do if on 0 status | grep 'are stopped'; then break; else sleep 1; fi; done
-  on 0 resume d --after 10 2>&1 | grep -e --erase-again || exit 2 # The cluster knows.
-fi
-must on 0 drop d --confirm d
-for _ in 1 2 3; do
-  sleep 2
-  on 0 restore d --from bk && break
-done
-on 0 resume d --after 10
-on 0 resume d
-[[ $(echo 1 | on 0 decode d - --out - --timeout 10) == *ann* ]] && fault "nothing asked for --erase-again, and the erased value decodes"
+  sleep 5
+}
+printf '1\n2\n' | on 0 decode d - --out - --version 1 --timeout 5
+on 0 alter d --as integer 2>&1 | tee said
+grep -q 15551234567 said && fault "alter printed the erased value"
 echo OK

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# A standby has a held restore. The original erases a value. The standby refuses resume for that erasure, and goes on decoding the value.
-# Cause: WitnessKeeper.lackingErasures takes only stopped dictionaries, and newestErasure(it, false) leaves out the original of a fresh restore.
-# Right: erasing.md, Until that resume, no erased value decodes. CONTROL=1 erases before the backup.
+# A standby has a held restore. The original erases a value. The standby went on decoding it.
+# Right: the standby hides the value. CONTROL=1 erases before the backup.
 # Run from a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is not; 2: the steps could not be taken.
 set -u
 P=${PORT:?}
@@ -57,7 +56,6 @@ must code 0 ann
 must on 0 backup d --to bk
 must on 1 restore d --from bk --replicas 1
 [[ -n $CONTROL ]] || must erase 0 ann
-on 1 resume d
 sleep 5
 [[ $(echo 1 | on 1 decode d - --out -) == *ann* ]] && fault "the erased value decodes"
 echo OK

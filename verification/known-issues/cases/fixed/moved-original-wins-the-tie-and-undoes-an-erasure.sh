@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# A restore is resumed on the same witness. The next erase on the original exits 1, but has committed: the value is gone there for good.
-# Cause: the erasure is committed, and the wait for the witness then finds the rival and throws HALTED, which the command takes for a refusal.
-# Right: exit 0 or 3, or nothing committed (P15). CONTROL=1 runs status first, so that the original knows of its stop.
+# A dictionary with no new code since its last resume fails over, and the restore erases a value. The original comes back at a new address; resume --nothing-lost passes, and the value is back for good.
+# Right: the value stays erased. CONTROL=1 loads one string before the backup (no tie); CONTROL=address keeps the address.
 # Run from a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is not; 2: the steps could not be taken.
 set -u
 P=${PORT:?}
@@ -52,14 +51,27 @@ up 1
 found 0
 found 1
 mk 0
-must code 0 ann
+printf 'v,c\nann,1\nbob,2\n' >pairs.csv
+must on 0 import d pairs.csv --column v --code-column c
+must on 0 resume d
+[[ $CONTROL != 1 ]] || must code 0 cy
 must on 0 backup d --to bk
+end TERM 0
 must on 1 restore d --from bk --replicas 1
 must on 1 resume d
-[[ -z $CONTROL ]] || on 0 status | head -1
-erase 0 ann
-rc=$?
-on 0 versions d
-got=$(echo 1 | on 0 decode d - --out - --version 1 --timeout 10) || exit 2
-[[ $rc == 1 && $got != *ann* ]] && fault "erase exited 1, and code 1 now decodes to '$got'"
-echo "OK: exit $rc, '$got'"
+must erase 1 ann
+A=0
+[[ $CONTROL == address ]] || {
+  mv n0 n2
+  A=2
+}
+up $A
+sleep 6
+on $A status | head -3
+on $A resume --nothing-lost || {
+  echo "OK: refused"
+  exit 0
+}
+on 1 status | head -3
+[[ $(echo 1 | on $A decode d - --out - --timeout 10) == *ann* ]] && fault "resume asked for no --erase-again, and the erased value decodes"
+echo OK

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# A dictionary with no new code since its last resume fails over, and the restore erases a value. The original comes back at a new address; resume --nothing-lost passes, and the value is back for good.
-# Cause: Rivals.turnOf looks only in own.reached(), not in its kin's entries, so the moved cluster's old resume gets a new, higher turn, and the restore is no successor.
-# Right: the resume is refused for want of --erase-again. CONTROL=1 loads one string before the backup (no tie); CONTROL=address keeps the address.
+# The voter's disk goes back to before an erasure, which the other nodes tell of. The stopped dictionary is dropped and its older backup restored: nothing asks for --erase-again.
+# Right: the value stays erased. CONTROL=1 leaves the voter's disk alone.
 # Run from a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is not; 2: the steps could not be taken.
 set -u
 P=${PORT:?}
@@ -47,32 +46,31 @@ found() {
 code() { printf '%s\n' "${@:2}" | on $1 load ${D:-d} - --out - --timeout 15 | grep -x '[0-9][0-9]*'; }
 mk() { must on $1 create ${D:-d} --shards 1 --replicas 1 "${@:2}"; }
 erase() { printf '%s\n' "${@:2}" >erase.txt && on $1 erase ${D:-d} erase.txt --confirm ${D:-d}; }
+SEEDS=$(ad 0)
 up 0
 up 1
+up 2
 found 0
-found 1
-mk 0
-printf 'v,c\nann,1\nbob,2\n' >pairs.csv
-must on 0 import d pairs.csv --column v --code-column c
-must on 0 resume d
-[[ $CONTROL != 1 ]] || must code 0 cy
+for _ in $(seq 20); do if on 0 create d --shards 1 --replicas 3; then break; else sleep 1; fi; done
+must code 0 ann
 must on 0 backup d --to bk
 end TERM 0
-must on 1 restore d --from bk --replicas 1
-must on 1 resume d
-must erase 1 ann
-A=0
-[[ $CONTROL == address ]] || {
-  mv n0 n2
-  A=2
-}
-up $A
-sleep 6
-on $A status | head -3
-on $A resume --nothing-lost || {
-  echo "OK: refused"
-  exit 0
-}
-on 1 status | head -3
-[[ $(echo 1 | on $A decode d - --out - --timeout 10) == *ann* ]] && fault "resume asked for no --erase-again, and the erased value decodes"
+cp -a n0 snapshot
+up 0
+must erase 0 ann
+if [[ -z $CONTROL ]]; then
+  end TERM 0
+  rm -rf n0
+  cp -a snapshot n0
+  up 0
+  for _ in $(seq 20); do if on 0 status | grep 'are stopped'; then break; else sleep 1; fi; done
+fi
+must on 0 drop d --confirm d
+for _ in 1 2 3; do
+  sleep 2
+  on 0 restore d --from bk && break
+done
+on 0 resume d --after 10
+on 0 resume d
+[[ $(echo 1 | on 0 decode d - --out - --timeout 10) == *ann* ]] && fault "nothing asked for --erase-again, and the erased value decodes"
 echo OK

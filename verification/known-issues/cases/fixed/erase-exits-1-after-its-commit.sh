@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# The disks go back to before an erasure. decode is refused, but alter prints the erased value and its code in a refusal.
-# Cause: KindAudit reads with Lookups.forRule (Its strings must not be handed to the caller), and refuseIfPaddedId quotes one.
-# Right: erasing.md, no erased value decodes until the resume. CONTROL=1 leaves the disk alone.
+# A restore is resumed on the same witness. The next erase on the original exits 1, but has committed: the value is gone there for good.
+# Right: exit 0 or 3, or nothing committed (P15). CONTROL=1 runs status first, so that the original knows of its stop.
 # Run from a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is not; 2: the steps could not be taken.
 set -u
 P=${PORT:?}
@@ -48,21 +47,18 @@ code() { printf '%s\n' "${@:2}" | on $1 load ${D:-d} - --out - --timeout 15 | gr
 mk() { must on $1 create ${D:-d} --shards 1 --replicas 1 "${@:2}"; }
 erase() { printf '%s\n' "${@:2}" >erase.txt && on $1 erase ${D:-d} erase.txt --confirm ${D:-d}; }
 up 0
+up 1
 found 0
-mk 0 --as bytes
-must code 0 $'\xc2\xa0'15551234567 18
-end TERM 0
-cp -a n0 old
-up 0
-must erase 0 $'\xc2\xa0'15551234567
-[[ -n $CONTROL ]] || {
-  end TERM 0
-  rm -rf n0
-  mv old n0
-  up 0
-  sleep 5
-}
-printf '1\n2\n' | on 0 decode d - --out - --version 1 --timeout 5
-on 0 alter d --as integer 2>&1 | tee said
-grep -q 15551234567 said && fault "alter printed the erased value"
-echo OK
+found 1
+mk 0
+must code 0 ann
+must on 0 backup d --to bk
+must on 1 restore d --from bk --replicas 1
+must on 1 resume d
+[[ -z $CONTROL ]] || on 0 status | head -1
+erase 0 ann
+rc=$?
+on 0 versions d
+got=$(echo 1 | on 0 decode d - --out - --version 1 --timeout 10) || exit 2
+[[ $rc == 1 && $got != *ann* ]] && fault "erase exited 1, and code 1 now decodes to '$got'"
+echo "OK: exit $rc, '$got'"

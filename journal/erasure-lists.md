@@ -1,0 +1,42 @@
+# Erasures as lists in the witness
+
+## The problem
+
+Up to 0.6.0 an erasure was only a version in the catalog. The witness and the nodes kept the *time* of each copy's last erasure, and `restore` and `resume` compared times.
+Testers (models) brought an erased value back in five ways: [a held restore](bugs/held-restore-decodes-a-value-known-to-be-erased.md), [a refusal of `alter`](bugs/alter-prints-a-value-whose-erasure-is-lost.md),
+[a moved original](bugs/moved-original-wins-the-tie-and-undoes-an-erasure.md), [another copy's later erasure](bugs/later-erasure-hides-another-copys.md) and [a drop](bugs/drop-forgets-an-erasure-that-only-nodes-knew.md).
+A time can't say *which* values, so a dictionary that had lost an erasure [refused every decode](bugs/lost-erasure-stops-pinned-decodes.md), which broke the promise of pinned reads.
+
+## The design
+
+An erasure is first a file in the witness, and nothing calls it off. `ErasureKeeper` keeps the catalog and those files the same, in both directions. Nodes hide what the witness has and their history lacks.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| What names a string? | Its position; its code; the value's hash alone | The code, with a fingerprint. An import into a restore gives the same pair another position. The hash alone would also find a value that was loaded again under a new code, but every decoded string would have to be hashed, and the user did load it again. |
+| Which fingerprint? | The dictionary's 64-bit hash; the tombstone's HMAC | 64 bits of the HMAC. The hash can be undone for values under 8 bytes. The HMAC is in each tombstone, so lists can be made of strings that are long gone. |
+| Who works it out? | The client; the leader | The leader asks the replicas. A client has the seed, so an admin with `--no-decode` could have tried all short values against a fingerprint. The price is that `erase` needs a replica of each shard that it touches. |
+| Who commits a lacked list? | `resume` in the client; the leader | Every leader, for any dictionary that may take a version. That also finishes an erasure whose leader died after the list. `resume` only waits for it. |
+| Why not commit in a stopped or restored one? | | A stopped catalog may be put aside for newer folders, and a standby's head must stay a version of its backup. |
+| How does a catalog know that it has a list? | A set in the catalog; an id in the version | The id is in the version's record, so it travels in backups. Otherwise a restore would hold years of lists in memory as lacked. |
+| Where is a value hidden? | In storage's `Erased`; in the answer | In the answer. `Erased` goes by position and has files rewritten. The filter runs only while a list is lacked, so ordinary decodes don't pay. |
+| Where are the files? | Beside the entries; a folder | `erasures/`. Each commit lists the entries twice, and five years of daily lists would double the pages of an S3 listing. |
+
+## Wrong guesses
+
+- **That hiding could apply to every read.** A lost `alter` must be repeated before `resume`, and its audit must read every string. With the erased one hidden, it is refused, and the only way on is `--old-rule`.
+  So an admin's audit still sees hidden strings. If it refuses, it is run again on what anyone may see, and only that refusal is shown.
+- **That the witness's listing was enough.** A dictionary that had been stopped, and then restarted while the witness was down, would have shown the value. So the catalog notes the ids of lacked lists, and of a dropped dictionary's.
+  Nodes remember the last id too. A noted list that can't be read stops decodes, and that is the second use of `--erase-again`.
+- **That a list's digest could be its id.** If a list is committed before all of its codes are given, the same erasure later would count as done. The id changes if the places differ.
+- **That an id in a spelling of its own is never erased.** A history with another rule can erase it, and the id would then get a second code. The rule's locked copy of it is now used whenever it decodes to null.
+- **That each step of a `resume` could wait for a listing of its own.** With a slow witness each retry used up one step's result and timed out at the next. Finished work is now kept for a minute.
+
+## What is left of the times
+
+`legacy/DatedErasures` compares them only for erasures of format 5 whose dictionary never ran on this release. A stopped dictionary that lacks one of those decodes its values, as nothing says which they are.
+
+## Tests
+
+`LostErasuresTest`, `StoppedDecodesTest`, `RememberedErasuresTest`, `DatedErasuresTest` and `EarlierErasuresTest`. `HistoriesDrill` decodes every code before every command, and no longer excuses any erasure.
+`Lifetime` imports erased pairs into an older restore. `ErasurePlants` has the planted bugs.

@@ -1,0 +1,36 @@
+# Leases on decodes and names
+
+## The problem
+
+A pinned read needs no leader, so [a node that heard nothing](bugs/node-that-hears-nothing.md) decoded erased values and resolved old names for as long as it was cut off.
+The client asked the leader for the last erasure every 4.5 s, but took silence for "none". That page had concluded that no fix could keep pinned reads while most voters are down.
+That was wrong: the witness is a second source, and only losing both at once has to stop reads.
+
+## Options
+
+| | Verdict |
+|---|---|
+| Pulses renew the lease | Unsafe. A paused node wakes, and reads an old pulse from its socket. Only a time taken *before the node asks* bounds the age of an answer. |
+| Every node reads the witness | Reads would stop with the witness, and a thousand nodes would poll S3. |
+| One lease for all dictionaries | Its answer grows with them: about 160 KB for 4,096, by arithmetic. |
+| Renewal on a timer | It would wake a resting cluster for ever. |
+| **The node asks, for one dictionary, while that is in use** | Chosen. It asks the leader when 3 s of 5 are left, and also reads the witness if the leader takes over 250 ms. |
+
+A busy node sends one request every 2 s for each dictionary that it decodes, and the leader lists the erasures at most once a second. An idle node's first decode waits for one round trip, a barrier and perhaps that listing.
+A voter with no lease doesn't wait: it leaves the name to the leader, as it does for anything that it lacks. Loads need a lease only under a credential with `--dictionary`.
+The client's own question is gone, and with it the wait of up to 4 s for an election before a decode.
+
+An empty or unmounted witness lists no erasures. So a reading counts only if it has a record of the dictionary, and that record names the last list.
+
+## Ending a lease
+
+After `rename`, `drop` and `resume` the leader tells every member to end its lease, and waits 5 s if one doesn't answer. `erase` already asks every node, so its client waits.
+Drained members count too. One that was cut off before its drain still has shards, and may believe that it votes. That makes those commands 5 s slower for good once a machine has left, which seemed better than an exception.
+
+## What it costs
+
+With most voters *and* the witness out of reach, decodes and names stop, where they used to go on. `UnwitnessedVersionTest.soDoesALoneSurvivor` had relied on that.
+
+## Tests
+
+`LeasesTest`, `CutOffNodeTest` and `MissedRenameTest`. The planted bugs in `ErasurePlants` have a lease never end, run from its answer, come from a leader with no majority, and not be waited out.

@@ -1,0 +1,31 @@
+package dev.permacode.core.protocol;
+
+import dev.permacode.core.wire.Tag;
+import java.time.Duration;
+
+/**
+ * What a node goes by to decode a dictionary and to resolve its name, for a short while.
+ *
+ * @param millis how long it holds, from before the node asked
+ * @param renames how often the dictionary has been renamed
+ * @param erasure the newest version that erased strings, or 0
+ * @param erasureEra that version's
+ * @param lists the erasure lists that the node must hide, unless its own history has them
+ * @param whyNotDecode empty, unless it is only good for the name
+ */
+@Tag(value = 810, since = 6)
+public record Lease(
+    @Tag(1) long millis,
+    @Tag(2) int renames,
+    @Tag(3) boolean isDropped,
+    @Tag(4) long erasure,
+    @Tag(5) long erasureEra,
+    @Tag(6) long[] lists,
+    @Tag(7) String whyNotDecode)
+    implements Reply {
+  /** None holds for longer, so a change that has waited this long has reached every node. */
+  public static final Duration LONGEST = Duration.ofSeconds(5);
+
+  public static final Lease OF_A_DROPPED_ONE =
+      new Lease(LONGEST.toMillis(), 0, true, 0, 0, new long[0], "");
+}

@@ -1,0 +1,422 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lease;
+import dev.permacode.core.protocol.LoadState;
+import dev.permacode.records.Command;
+import dev.permacode.records.ErasedPlaces;
+import dev.permacode.records.ErasureList;
+import dev.permacode.records.StoredHead;
+import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.ErasedIds;
+import dev.permacode.server.legacy.DatedErasures;
+import dev.permacode.server.witness.ErasureFiles;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/**
+ * Keeps the catalog's erasures and the witness's lists the same. An erasure is first a list in the
+ * witness, and from then on nothing calls it off. For each dictionary and list of its origin:
+ *
+ * <ul>
+ *   <li>Only the witness has it. Leases name it, so nodes hide its strings. The keeper commits it,
+ *       unless the dictionary is stopped or a fresh restore: then the catalog notes that it is
+ *       lacked.
+ *   <li>Only the catalog has it, since an earlier release erased or the witness is new. The keeper
+ *       writes the list.
+ *   <li>Both have it, and it is <em>settled</em>.
+ * </ul>
+ */
+public final class ErasureKeeper {
+  private static final System.Logger LOG = System.getLogger(ErasureKeeper.class.getName());
+  private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration RETRY_AFTER = Duration.ofSeconds(2);
+  private static final Duration LONGEST_IDLE = Duration.ofSeconds(30);
+
+  /** A lease rests on a listing that is no older, unless the witness is in trouble. */
+  private static final Duration RECENT = Duration.ofSeconds(1);
+
+  private static final Duration PATIENCE = Duration.ofMillis(400);
+  private static final Duration LONG_PATIENCE = Duration.ofMillis(1500);
+
+  private final Office office;
+  private final Catalog catalog;
+  private final Pulses pulses;
+  private final WitnessKeeper witness;
+  private final ErasureFiles files;
+  private final ListWatch watch;
+  private final SharedWork<LoadState> erasing;
+
+  private final SharedWork<Boolean> settling;
+
+  /** The lists that a request is carrying out, in its credential's name. */
+  private final Set<Long> beingErased = ConcurrentHashMap.newKeySet();
+
+  /** Whether such a request has failed, and so may have left its list. */
+  private volatile boolean hasLeftWork;
+
+  private long lastLookJudged;
+  private String lastTrouble = "";
+
+  ErasureKeeper(Office office, Pulses pulses, WitnessKeeper witness, ErasureFiles files) {
+    this.office = office;
+    this.catalog = office.catalog;
+    this.pulses = pulses;
+    this.witness = witness;
+    this.files = files;
+    this.watch = new ListWatch(office, files);
+    this.erasing = new SharedWork<>(office.scheduler);
+
+    this.settling = new SharedWork<>(office.scheduler);
+  }
+
+  /** Only a leader that has just heard from a majority can say that nothing has changed. */
+  public Lease lease(long dictionary) {
+    office.barrier();
+    Optional<ListWatch.Look> look =
+        watch.renewedIfOlder(RECENT, watch.last().isEmpty() ? LONG_PATIENCE : PATIENCE);
+    synchronized (catalog) {
+      if (!catalog.has(dictionary)) {
+        return Lease.OF_A_DROPPED_ONE;
+      }
+      DictionarySpec spec = specOf(dictionary);
+      Duration holds = Lease.LONGEST;
+      if (catalog.restoredRule(dictionary).isPresent()) {
+        // Only the witness tells a standby of its original's erasures.
+        holds =
+            look.filter(ListWatch.Look::isTheClusters)
+                .map(it -> Lease.LONGEST.minus(office.scheduler.since(it.startNanos())))
+                .orElse(Duration.ZERO);
+      }
+      long erasure = catalog.lastErasure(dictionary);
+      return new Lease(
+          (holds.isPositive() ? holds : RECENT).toMillis(),
+          spec.formerNames().size(),
+          false,
+          erasure,
+          catalog.lineage(dictionary).eraOf(erasure),
+          toArray(
+              lacked(spec, look.map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY))),
+          holds.isPositive()
+              ? ""
+              : "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.");
+    }
+  }
+
+  private DictionarySpec specOf(long dictionary) {
+    return catalog.topology().layout(dictionary).spec();
+  }
+
+  private static long[] toArray(Set<Long> ids) {
+    return ids.stream().mapToLong(id -> id).toArray();
+  }
+
+  private Set<Long> lacked(DictionarySpec spec, ErasureFiles.Listing listing) {
+    Set<Long> lists = listing.lists(spec.origin());
+    synchronized (catalog) {
+      lists.addAll(catalog.lackedLists(spec.id()));
+      lists.removeAll(catalog.erasureLists(spec.id()));
+    }
+    return lists;
+  }
+
+  /**
+   * Whether a version may be added. A stopped catalog may yet be put aside, and a fresh restore
+   * must stay its backup's.
+   */
+  private boolean mayCommit(long dictionary) {
+    return catalog.closure(dictionary).isEmpty() && catalog.restoredRule(dictionary).isEmpty();
+  }
+
+  /** Returns once it is committed. */
+  LoadState erase(CatalogRequest.Erase request) {
+    refuseUnlessErasable(request);
+    ErasedPlaces places = new ErasedPlaces(request.shards(), request.positions());
+
+    return erasing.await(
+        List.of(request.dictionary(), request.at(), places.digest()),
+        () -> erase(request, places),
+        PermacodeException.unavailable("The erasure is still being written down.").afterChange());
+  }
+
+  private LoadState erase(CatalogRequest.Erase request, ErasedPlaces unnamed) {
+    long dictionary = request.dictionary();
+    ErasureList list = new ListedStrings(office, pulses, dictionary, request.at()).listOf(unnamed);
+    ErasedPlaces places = unnamed.ofList(idOf(dictionary, list, unnamed));
+    if (catalog.erasedBy(dictionary, places.list()).isEmpty()) {
+      ShardRoom.requireRoomToErase(catalog.topology(), dictionary, pulses);
+    }
+    // Again, since that may have taken long, and there is no way back from the list.
+    refuseUnlessErasable(request);
+    beingErased.add(places.list());
+    try {
+      return Proposed.get(() -> listAndCommit(request, list, places));
+    } catch (PermacodeException e) {
+      hasLeftWork = true;
+      throw e;
+    } finally {
+      beingErased.remove(places.list());
+    }
+  }
+
+  private LoadState listAndCommit(
+      CatalogRequest.Erase request, ErasureList list, ErasedPlaces places) {
+    long origin = specOf(request.dictionary()).origin();
+    files.add(origin, places.list(), list);
+    ListWatch.Look look = watch.afresh();
+    if (!look.isTheClusters() || !look.listing().lists(origin).contains(places.list())) {
+      throw witness.whyLoadsWait();
+    }
+    return commit(request.dictionary(), request.at(), places, request.credential());
+  }
+
+  private void refuseUnlessErasable(CatalogRequest.Erase request) {
+    long dictionary = request.dictionary();
+    requireCurrentCatalog(dictionary);
+    if (catalog.restoredRule(dictionary).isPresent()) {
+      throw new PermacodeException(
+          PermacodeException.Kind.HALTED,
+          "'%1$s' is a restore that has not been resumed. Erase from its original, and this copy hides the values too. Or first run 'permacode resume %1$s'."
+              .formatted(specOf(dictionary).name()));
+    } else if (!catalog.knows(dictionary, request.at())) {
+      throw request.at().notInThisHistory();
+    }
+    new ErasedIds(catalog, dictionary).requireNoStraysSince(request.at().version());
+  }
+
+  /**
+   * The witness may show that the catalog is an old one, or that another cluster has taken over.
+   */
+  private void requireCurrentCatalog(long dictionary) {
+    office.barrier();
+    boolean lacksWitness = witness.checkIfMissing();
+    catalog.refuseIfClosed(dictionary);
+    if (lacksWitness) {
+      throw witness.whyLoadsWait();
+    }
+  }
+
+  /**
+   * Its digest, unless another history's like list was committed here before all of its codes were
+   * given.
+   */
+  private long idOf(long dictionary, ErasureList list, ErasedPlaces places) {
+    long id = list.digest() | 1;
+    while (catalog
+        .erasedBy(dictionary, id)
+        .filter(it -> it.digest() != places.digest())
+        .isPresent()) {
+      id = Digests.mix(id) | 1;
+    }
+    return id;
+  }
+
+  private LoadState commit(long dictionary, Head at, ErasedPlaces places, String credential) {
+    Command.Erase command =
+        new Command.Erase(
+            dictionary,
+            StoredHead.of(at),
+            places,
+            office.era,
+            office.scheduler.now().toEpochMilli(),
+            credential,
+            false);
+    office.turn(dictionary).run(() -> office.await(office.submitInThisTerm(command)));
+    pulses.hurry();
+    witness.hurry();
+    catalog.refuseIfClosed(dictionary);
+    return catalog.committed(dictionary, places.loadId()).orElseThrow(at::notInThisHistory);
+  }
+
+  /** If the witness is slow, the listing that an earlier try of the request began will do. */
+  private ErasureFiles.Listing listForARequest() {
+    return watch
+        .renewedIfOlder(Duration.ZERO, LONG_PATIENCE)
+        .filter(it -> office.scheduler.since(it.startNanos()).compareTo(LONGEST_IDLE) < 0)
+        .orElseThrow(
+            () ->
+                PermacodeException.unavailable(
+                    "The leader has yet to list the erasures in the witness."))
+        .listing();
+  }
+
+  /** As in {@link DatedErasures#newestUnlisted}. */
+  long newestUnlisted(DictionarySpec spec, boolean isFreshRestore) {
+    return newestUnlisted(spec, isFreshRestore, listForARequest());
+  }
+
+  private long newestUnlisted(
+      DictionarySpec spec, boolean isFreshRestore, ErasureFiles.Listing listing) {
+    return DatedErasures.newestUnlisted(
+        spec, catalog, witness.otherHistories(isFreshRestore), listing.marks(spec.origin()));
+  }
+
+  /** Whether it is known to lack an erasure that no list in the witness can bring back. */
+  boolean lacksUnlisted(DictionarySpec spec, boolean isFreshRestore) {
+    ErasureFiles.Listing listing = listForARequest();
+    return !listing.lists(spec.origin()).containsAll(catalog.lackedLists(spec.id()))
+        || newestUnlisted(spec, isFreshRestore, listing)
+            > catalog.alteredRule(spec.id()).erasedMillis();
+  }
+
+  /** After a resume: returns once its lists are settled, as far as they can be while it is held. */
+  void settle(DictionarySpec spec, boolean givesUpLostLists) {
+    Proposed.run(
+        () ->
+            settling.await(
+                List.of(
+                    spec.id(), catalog.lineage(spec.id()).resumptions().size(), givesUpLostLists),
+                () -> {
+                  ListWatch.Look look = watch.afresh();
+                  if (!look.isTheClusters()) {
+                    throw witness.whyLoadsWait();
+                  }
+                  Set<Long> lost = catalog.lackedLists(spec.id());
+                  lost.removeAll(look.listing().lists(spec.origin()));
+                  if (givesUpLostLists && !lost.isEmpty()) {
+                    office.propose(new Command.NoteLists(spec.id(), new long[0], toArray(lost)));
+                  }
+                  tend(spec, look.listing());
+                  witness.requireRecordOf(spec.id());
+                  return true;
+                },
+                PermacodeException.unavailable(
+                    "It is resumed, and its erasures are still being brought up to date.")));
+  }
+
+  /** Runs for as long as the office is held. */
+  void run() {
+    while (office.isHeld()) {
+      boolean hasFailed = !tendAll();
+      if (hasFailed) {
+        office.scheduler.sleep(RETRY_AFTER);
+      }
+      Deadline idle = new Deadline(office.scheduler, hasFailed ? Duration.ZERO : LONGEST_IDLE);
+      while (office.isHeld() && !idle.passed() && !watch.news.await(this::hasWork, TICK)) {
+        office.rest.await();
+      }
+    }
+  }
+
+  /** Each listing that a lease has caused is judged once. */
+  private boolean hasWork() {
+    ListWatch.Look look =
+        watch.last().filter(it -> it.isTheClusters() && it.number() > lastLookJudged).orElse(null);
+    if (look != null
+        && catalog.topology().layouts().stream()
+            .noneMatch(it -> hasWork(it.spec(), look.listing()))) {
+      lastLookJudged = look.number();
+      return hasLeftWork;
+    }
+    return look != null || hasLeftWork;
+  }
+
+  private boolean hasWork(DictionarySpec spec, ErasureFiles.Listing listing) {
+    synchronized (catalog) {
+      if (!catalog.has(spec.id()) || catalog.isRestoring(spec.id())) {
+        return false;
+      }
+      Set<Long> lacked = lacked(spec, listing);
+      lacked.removeAll(beingErased);
+      return !(mayCommit(spec.id())
+              ? lacked.isEmpty()
+              : catalog.lackedLists(spec.id()).containsAll(lacked))
+          || !listing.lists(spec.origin()).containsAll(catalog.erasureLists(spec.id()))
+          || markToWrite(spec, listing).isPresent();
+    }
+  }
+
+  private OptionalLong markToWrite(DictionarySpec spec, ErasureFiles.Listing listing) {
+    return LongStream.of(catalog.alteredRule(spec.id()).erasedMillis())
+        .filter(millis -> millis > 0)
+        .map(millis -> DatedErasures.markOf(spec.id(), millis))
+        .filter(mark -> !listing.marks(spec.origin()).contains(mark))
+        .findAny();
+  }
+
+  /** Returns whether nothing failed. One dictionary's trouble holds up no other. */
+  private boolean tendAll() {
+    hasLeftWork = false;
+    String trouble = "";
+    try {
+      ListWatch.Look look = watch.afresh();
+      boolean hasWritten = false;
+      for (Layout layout :
+          look.isTheClusters() ? catalog.topology().layouts() : List.<Layout>of()) {
+        try {
+          if (hasWork(layout.spec(), look.listing())) {
+            hasWritten = true;
+            tend(layout.spec(), look.listing());
+          }
+        } catch (PermacodeException e) {
+          trouble =
+              "The erasures of '%s' are not yet up to date. %s"
+                  .formatted(layout.spec().name(), e.getMessage());
+        }
+      }
+      if (hasWritten) {
+        watch.afresh();
+      }
+    } catch (PermacodeException theWitnessKeeperTells) {
+      return false;
+    }
+    if (!trouble.isEmpty() && !trouble.equals(lastTrouble) && office.isHeld()) {
+      LOG.log(Level.WARNING, trouble);
+    }
+    lastTrouble = trouble;
+    return trouble.isEmpty();
+  }
+
+  private void tend(DictionarySpec spec, ErasureFiles.Listing listing) {
+    long dictionary = spec.id();
+    Set<Long> lacked = lacked(spec, listing);
+    lacked.removeAll(beingErased);
+    if (!catalog.lackedLists(dictionary).containsAll(lacked)) {
+      office.propose(new Command.NoteLists(dictionary, toArray(lacked), new long[0]));
+    }
+    writeLists(spec, listing);
+    for (long id : mayCommit(dictionary) ? lacked : Set.<Long>of()) {
+      new Hearing(office, pulses).awaitSightings();
+      requireCurrentCatalog(dictionary);
+      if (catalog.erasedBy(dictionary, id).isEmpty()) {
+        Head head = catalog.head(dictionary);
+        commit(
+            dictionary,
+            head,
+            new ListedStrings(office, pulses, dictionary, head)
+                .placesOf(files.read(spec.origin(), id))
+                .ofList(id),
+            "");
+      }
+    }
+  }
+
+  /** The oldest first, so that the last one's list vouches for all. */
+  private void writeLists(DictionarySpec spec, ErasureFiles.Listing listing) {
+    Set<Long> unlisted = catalog.erasureLists(spec.id());
+    unlisted.removeAll(listing.lists(spec.origin()));
+    for (long id : unlisted) {
+      ErasedPlaces places =
+          catalog
+              .erasedBy(spec.id(), id)
+              .orElseThrow(() -> PermacodeException.unavailable("The catalog is being rebuilt."));
+      files.add(
+          spec.origin(),
+          id,
+          new ListedStrings(office, pulses, spec.id(), catalog.head(spec.id())).listOf(places));
+    }
+    markToWrite(spec, listing).ifPresent(mark -> files.mark(spec.origin(), mark));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.env.Signal;
+import dev.permacode.server.witness.ErasureFiles;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The leader's listings of the witness's erasures. One runs at a time, and all who wait share it.
+ */
+final class ListWatch {
+  /**
+   * @param isTheClusters false for a witness that is missing, whose listing proves nothing
+   */
+  record Look(ErasureFiles.Listing listing, boolean isTheClusters, long number, long startNanos) {}
+
+  /** Raised as each listing ends. */
+  final Signal news;
+
+  private final Office office;
+  private final ErasureFiles files;
+  private CompletableFuture<?> running = CompletableFuture.completedFuture(true);
+  private long begun;
+  private long runningSinceNanos;
+  private volatile Optional<Look> last = Optional.empty();
+
+  ListWatch(Office office, ErasureFiles files) {
+    this.office = office;
+    this.files = files;
+    this.news = new Signal(office.scheduler);
+  }
+
+  /** The last that succeeded. */
+  Optional<Look> last() {
+    return last;
+  }
+
+  /**
+   * The last that succeeded, after a try at another if it is older than this. A store that hangs is
+   * waited for only until the listing has had that much patience.
+   */
+  Optional<Look> renewedIfOlder(Duration age, Duration patience) {
+    if (last.filter(it -> office.scheduler.since(it.startNanos()).compareTo(age) < 0).isEmpty()) {
+      CompletableFuture<?> listing;
+      Duration waited;
+      synchronized (this) {
+        listing = begin();
+        waited = office.scheduler.since(runningSinceNanos);
+      }
+      office.scheduler.await(listing, patience.minus(waited));
+    }
+    return last;
+  }
+
+  /**
+   * One that begins after this call. It waits as long as the store takes, so no request's own
+   * thread may call it.
+   */
+  Look afresh() {
+    long earlier;
+    synchronized (this) {
+      earlier = begun;
+    }
+    while (true) {
+      Optional<Look> look = last.filter(it -> it.number() > earlier);
+      if (look.isPresent()) {
+        return look.get();
+      }
+      office.scheduler.join(begin());
+    }
+  }
+
+  private synchronized CompletableFuture<?> begin() {
+    if (running.isDone()) {
+      runningSinceNanos = office.scheduler.nanoTime();
+      long number = ++begun;
+      running = office.scheduler.fork(() -> list(number));
+      news.raiseAfter(running);
+    }
+    return running;
+  }
+
+  private boolean list(long number) {
+    long start = office.scheduler.nanoTime();
+    ErasureFiles.Listing listing = files.list();
+    last =
+        Optional.of(
+            new Look(
+                listing,
+                files.isIn(office.consensus.identity(), office.catalog.witness()),
+                number,
+                start));
+    return true;
+  }
+}

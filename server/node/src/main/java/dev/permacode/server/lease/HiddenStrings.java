@@ -1,0 +1,160 @@
+package dev.permacode.server.lease;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.PackedCodes;
+import dev.permacode.core.strings.Packer;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.records.ErasureList;
+import dev.permacode.server.witness.ErasureFiles;
+import dev.permacode.storage.Erased;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The strings that one dictionary's erasure lists name, while this node's history lacks those
+ * lists. They are hidden in each answer, and their bytes stay until the leader commits the lists.
+ */
+public final class HiddenStrings {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /**
+   * Some lists as one. Two histories may have given one code to different strings, so a code may
+   * repeat.
+   */
+  private record Merged(Set<Long> ids, long[] codes, long[] fingerprints) {
+    static final Merged NONE = new Merged(Set.of(), new long[0], new long[0]);
+
+    Merged plus(long id, ErasureList list) {
+      long[] allCodes = new long[codes.length + list.codes().length];
+      long[] allPrints = new long[allCodes.length];
+      for (int i = 0, own = 0; i < allCodes.length; i++) {
+        int other = i - own;
+        boolean takesOwn =
+            own < codes.length
+                && (other == list.codes().length || codes[own] <= list.codes()[other]);
+        allCodes[i] = takesOwn ? codes[own] : list.codes()[other];
+        allPrints[i] = takesOwn ? fingerprints[own++] : list.fingerprints()[other];
+      }
+      return new Merged(
+          Stream.concat(ids.stream(), Stream.of(id)).collect(Collectors.toUnmodifiableSet()),
+          allCodes,
+          allPrints);
+    }
+
+    /** A fingerprint is dear, so it is worked out only for a code that is listed. */
+    boolean has(long code, LongSupplier fingerprint) {
+      int first = Arrays.binarySearch(codes, code);
+      while (first > 0 && codes[first - 1] == code) {
+        first--;
+      }
+      for (int i = first; i >= 0 && i < codes.length && codes[i] == code; i++) {
+        if (fingerprints[i] == fingerprint.getAsLong()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final ErasureFiles files;
+  private final long origin;
+  private final KeyedHash hash;
+  private volatile Merged merged = Merged.NONE;
+  private CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
+  private Deadline patience;
+
+  HiddenStrings(Scheduler scheduler, ErasureFiles files, DictionarySpec spec) {
+    this.scheduler = scheduler;
+    this.files = files;
+    this.origin = spec.origin();
+    this.hash = spec.hash();
+    this.patience = new Deadline(scheduler, PATIENCE);
+  }
+
+  /**
+   * The blocks that answer the decode, without the strings of these lists. Refuses if one of those
+   * can't be read.
+   */
+  public List<byte[]> hide(List<Long> lists, NodeRequest.Decode decode, List<byte[]> blocks) {
+    if (lists.isEmpty()) {
+      merged = Merged.NONE;
+      return blocks;
+    }
+    Merged hidden = including(lists);
+    long[] positions = PackedCodes.unpack(decode.codes(), decode.count());
+    List<byte[]> shown = new ArrayList<>();
+    int first = 0;
+    for (byte[] block : blocks) {
+      Strings strings = PackedBlock.unpack(block);
+      shown.add(without(hidden, strings, positions, first).map(Packer::pack).orElse(block));
+      first += strings.count();
+    }
+    return shown;
+  }
+
+  /** Empty if it has none of them. */
+  private Optional<Strings> without(Merged hidden, Strings strings, long[] positions, int first) {
+    IntPredicate isHidden =
+        row ->
+            !strings.isErased(row)
+                && hidden.has(
+                    strings.label(row).codeAt(positions[first + row]),
+                    () -> hash.fingerprint(strings, row));
+    return IntStream.range(0, strings.count()).anyMatch(isHidden)
+        ? Optional.of(Erased.blanked(strings, isHidden))
+        : Optional.empty();
+  }
+
+  /** To hide more lists than these is right too, since every copy hides every list. */
+  private Merged including(List<Long> lists) {
+    Merged known = merged;
+    if (!known.ids().containsAll(lists)) {
+      CompletableFuture<?> read;
+      Duration left;
+      synchronized (this) {
+        if (reading.isDone()) {
+          patience = new Deadline(scheduler, PATIENCE);
+          reading = scheduler.fork(() -> read(lists));
+        }
+        read = reading;
+        left = patience.left();
+      }
+      if (scheduler.await(read, left)) {
+        scheduler.join(read);
+      }
+      known = merged;
+    }
+    if (!known.ids().containsAll(lists)) {
+      throw PermacodeException.unavailable(
+          "It has yet to read the list of an erasure from the witness.");
+    }
+    return known;
+  }
+
+  private boolean read(List<Long> lists) {
+    for (long id : lists) {
+      Merged before = merged;
+      if (!before.ids().contains(id)) {
+        merged = before.plus(id, files.read(origin, id));
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,289 @@
+package dev.permacode.server.lease;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Signal;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Lease;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.server.witness.ErasureFiles;
+import dev.permacode.server.witness.Tidings;
+import dev.permacode.server.witness.Witness;
+import dev.permacode.server.witness.WitnessFiles;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's {@link Lease} on each dictionary. It is renewed only while it is used: by the leader,
+ * or by the witness if the leader doesn't answer soon. Its time runs from before the node asked, so
+ * neither a late answer nor a pause can lengthen it. The clock only bounds how long a change takes
+ * to hold everywhere.
+ */
+public final class Leases {
+  /** A lease that is in use is renewed in the background once no more than this is left. */
+  private static final Duration RENEW_WHEN_LEFT = Duration.ofSeconds(3);
+
+  private static final Duration SHORTEST_PAUSE = Duration.ofMillis(200);
+  private static final Duration ASK_THE_WITNESS_AFTER = Duration.ofMillis(250);
+
+  /** Longer than an election. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
+
+  private record Granted(Lease lease, long askedAtNanos) {}
+
+  private record Reading(Tidings tidings, long startNanos) {}
+
+  private final Scheduler scheduler;
+  private final Witness witness;
+  private final WitnessFiles files;
+  private final ErasureFiles erasures;
+  private final LongSupplier cluster;
+  private final LongFunction<Lease> leader;
+  private final Signal news;
+  private final Map<Long, Holder> holders = new ConcurrentHashMap<>();
+  private CompletableFuture<?> reading = DONE;
+  private volatile @Nullable Reading lastReading;
+  private volatile boolean leaderIsSilent;
+
+  /**
+   * @param cluster as in {@link Tidings#read}
+   * @param leader asks the leader for a dictionary's lease, for a few seconds at most
+   */
+  public Leases(
+      Scheduler scheduler, Witness witness, LongSupplier cluster, LongFunction<Lease> leader) {
+    this.scheduler = scheduler;
+    this.witness = witness;
+    this.files = witness.files();
+    this.erasures = witness.erasures();
+    this.cluster = cluster;
+    this.leader = leader;
+    this.news = new Signal(scheduler);
+  }
+
+  private Holder holderOf(long dictionary) {
+    return holders.computeIfAbsent(dictionary, Holder::new);
+  }
+
+  /** Never waits. If there is none, one is asked for. */
+  public Optional<Lease> held(long dictionary) {
+    return holderOf(dictionary).use();
+  }
+
+  /** Completes once there is a lease, or a try to get one has failed. */
+  public CompletableFuture<?> whenHeld(long dictionary) {
+    return holderOf(dictionary).whenHeld();
+  }
+
+  /** Never waits. Refuses if the dictionary may no longer have the name that this node knows. */
+  public String nameOf(DictionarySpec spec) {
+    Lease lease = held(spec.id()).orElseThrow(this::none);
+    if (lease.isDropped() || lease.renames() > spec.formerNames().size()) {
+      throw PermacodeException.unavailable("It has missed a rename or drop of the dictionary.");
+    }
+    return spec.name();
+  }
+
+  /** Waits a moment for one if need be. */
+  public Lease toDecode(long dictionary) {
+    scheduler.await(whenHeld(dictionary), PATIENCE);
+    Lease lease = held(dictionary).orElseThrow(this::none);
+    if (lease.isDropped()) {
+      throw Topology.noSuchDictionary();
+    } else if (!lease.whyNotDecode().isEmpty()) {
+      throw PermacodeException.unavailable(lease.whyNotDecode());
+    }
+    return lease;
+  }
+
+  private PermacodeException none() {
+    return PermacodeException.unavailable(
+        "It hears neither the catalog's leader nor the witness %s, so it may have missed an erasure or a rename."
+            .formatted(witness));
+  }
+
+  /** The dictionary has changed, so no lease counts that was asked for before now. */
+  public void end(long dictionary) {
+    holderOf(dictionary).end();
+  }
+
+  public HiddenStrings newHiddenStrings(DictionarySpec spec) {
+    return new HiddenStrings(scheduler, erasures, spec);
+  }
+
+  /** One reading serves every dictionary. */
+  private synchronized CompletableFuture<?> readWitness() {
+    if (reading.isDone()) {
+      reading =
+          scheduler.fork(
+              () -> {
+                long start = scheduler.nanoTime();
+                lastReading =
+                    new Reading(Tidings.read(files, erasures, cluster.getAsLong()), start);
+                return true;
+              });
+      news.raiseAfter(reading);
+    }
+    return reading;
+  }
+
+  /** One dictionary's leases. */
+  private final class Holder {
+    private final long dictionary;
+
+    /** The current lease, so that reads take no lock until its renewal is due. */
+    private volatile @Nullable Granted fresh;
+
+    private @Nullable Granted byLeader;
+    private @Nullable Granted byWitness;
+    private @Nullable Reading lastSeen;
+    private long notBeforeNanos = scheduler.nanoTime();
+    private CompletableFuture<?> asking = DONE;
+    private CompletableFuture<?> renewal = DONE;
+    private Deadline pause = new Deadline(scheduler, Duration.ZERO);
+
+    /** Until then nobody waits for a renewal, since the last one failed. */
+    private Deadline hopeless = new Deadline(scheduler, Duration.ZERO);
+
+    Holder(long dictionary) {
+      this.dictionary = dictionary;
+    }
+
+    synchronized void end() {
+      fresh = null;
+      notBeforeNanos = scheduler.nanoTime();
+    }
+
+    Optional<Lease> use() {
+      Granted known = fresh;
+      return known != null && left(known).compareTo(RENEW_WHEN_LEFT) > 0
+          ? Optional.of(known.lease())
+          : useAndRenewIfDue();
+    }
+
+    private synchronized Optional<Lease> useAndRenewIfDue() {
+      Optional<Granted> granted = current();
+      fresh = granted.orElse(null);
+      boolean isDue =
+          granted
+              .map(it -> left(it).compareTo(RENEW_WHEN_LEFT) <= 0 && pause.passed())
+              .orElse(true);
+      if (isDue && renewal.isDone()) {
+        pause = new Deadline(scheduler, SHORTEST_PAUSE);
+        long start = scheduler.nanoTime();
+        renewal = scheduler.fork(() -> renew(start));
+      }
+      return granted.map(Granted::lease);
+    }
+
+    CompletableFuture<?> whenHeld() {
+      return use().isPresent() ? DONE : renewalUnlessHopeless();
+    }
+
+    private synchronized CompletableFuture<?> renewalUnlessHopeless() {
+      return hopeless.passed() ? renewal : DONE;
+    }
+
+    /** The one that was asked for last, of those that still hold. */
+    private synchronized Optional<Granted> current() {
+      takeInReading();
+      return Stream.concat(Stream.ofNullable(byLeader), Stream.ofNullable(byWitness))
+          .filter(it -> it.askedAtNanos() - notBeforeNanos >= 0 && left(it).isPositive())
+          .reduce(
+              (leaders, witnesses) ->
+                  left(leaders).compareTo(RENEW_WHEN_LEFT) > 0
+                          || leaders.askedAtNanos() - witnesses.askedAtNanos() >= 0
+                      ? leaders
+                      : witnesses);
+    }
+
+    private Duration left(Granted granted) {
+      return Duration.ofMillis(granted.lease().millis())
+          .minus(scheduler.since(granted.askedAtNanos()));
+    }
+
+    /** The leader may have known of lists and of a rename that the witness lacks. */
+    private void takeInReading() {
+      Reading read = lastReading;
+      if (read != null && !read.equals(lastSeen)) {
+        lastSeen = read;
+        read.tidings()
+            .leaseOf(dictionary)
+            .map(it -> byLeader == null ? it : withWhatWasTold(it, byLeader.lease()))
+            .ifPresent(it -> byWitness = new Granted(it, read.startNanos()));
+      }
+    }
+
+    private boolean renew(long startNanos) {
+      Deadline patience = new Deadline(scheduler, PATIENCE);
+      BooleanSupplier isRenewed =
+          () -> current().filter(it -> it.askedAtNanos() - startNanos >= 0).isPresent();
+      // An answer is of no use if it was asked for too early, or before the lease was ended.
+      while (!isRenewed.getAsBoolean() && !patience.passed()) {
+        CompletableFuture<?> asked = askLeader();
+        if (leaderIsSilent
+            || !scheduler.await(asked, ASK_THE_WITNESS_AFTER)
+            || asked.isCompletedExceptionally()) {
+          CompletableFuture<?> read = readWitness();
+          news.await(() -> isRenewed.getAsBoolean() || read.isDone(), patience.left());
+          news.await(isRenewed, SHORTEST_PAUSE);
+        }
+      }
+      boolean hasOne = current().isPresent();
+      synchronized (this) {
+        hopeless = new Deadline(scheduler, hasOne ? Duration.ZERO : Lease.LONGEST);
+      }
+      return hasOne;
+    }
+
+    private synchronized CompletableFuture<?> askLeader() {
+      if (asking.isDone()) {
+        asking = scheduler.fork(this::takeLeadersAnswer);
+        news.raiseAfter(asking);
+      }
+      return asking;
+    }
+
+    private boolean takeLeadersAnswer() {
+      long start = scheduler.nanoTime();
+      Lease lease;
+      try {
+        lease = leader.apply(dictionary);
+      } catch (PermacodeException e) {
+        leaderIsSilent = true;
+        throw e;
+      }
+      leaderIsSilent = false;
+      synchronized (this) {
+        byLeader = new Granted(lease, start);
+        fresh = null;
+      }
+      return true;
+    }
+  }
+
+  private static Lease withWhatWasTold(Lease read, Lease told) {
+    return new Lease(
+        read.millis(),
+        Math.max(read.renames(), told.renames()),
+        read.isDropped() || told.isDropped(),
+        0,
+        0,
+        LongStream.concat(Arrays.stream(read.lists()), Arrays.stream(told.lists()))
+            .distinct()
+            .toArray(),
+        "");
+  }
+}

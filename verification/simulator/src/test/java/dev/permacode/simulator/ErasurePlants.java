@@ -1,0 +1,90 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in erasures' lists, in leases, and in what a failed change is said to have done. */
+final class ErasurePlants {
+  private static final String KEEPER = "server.leader.ErasureKeeper";
+  private static final String LEASES = "server.lease.Leases";
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "a node shows the strings of a list that its history lacks",
+              new Edit("server.replica.Replica", "erasures.listsLacked(lease)", "List.of()")),
+          new Plant(
+              "a restore's list hits an imported string by its position",
+              "test LostErasuresTest anImportOfAnErasedPairDoesNotBringItBack",
+              new Edit(
+                  "server.lease.HiddenStrings",
+                  "strings.label(row).codeAt(positions[first + row])",
+                  "positions[first + row]")),
+          new Plant(
+              "a list hides any string that has its code",
+              "test LostErasuresTest aListHitsNoOtherStringThatHasItsCode",
+              new Edit(
+                  "server.lease.HiddenStrings",
+                  "fingerprints[i] == fingerprint.getAsLong()",
+                  "true")),
+          new Plant(
+              "a list erases any string that has its code",
+              "test LostErasuresTest aListHitsNoOtherStringThatHasItsCode",
+              new Edit(
+                  "server.leader.ListedStrings",
+                  "list.has(found.codes()[row], found.fingerprints()[row])",
+                  "true")),
+          new Plant(
+              "a list is committed with none of its strings",
+              new Edit(
+                  "server.leader.ListedStrings",
+                  "list.has(found.codes()[row], found.fingerprints()[row])",
+                  "false")),
+          new Plant(
+              "a new witness gets no lists",
+              "test LostErasuresTest aNewWitnessGetsEveryListFromTheCatalog",
+              new Edit(KEEPER, "writeLists(spec, listing);", "")),
+          new Plant(
+              "a lacked list is forgotten while the witness is down",
+              "test StoppedDecodesTest andARestartWhileTheWitnessIsDown",
+              new Edit(KEEPER, "lists.addAll(catalog.lackedLists(spec.id()));", "")),
+          new Plant(
+              "an erased id in a spelling of its own gets a second code",
+              "test LostErasuresTest anIdInASpellingOfItsOwnKeepsItsCodeIfAnotherHistoryErasedIt",
+              new Edit("client.values.Strays", "return texts.nullCount() == 0;", "return true;")),
+          new Plant(
+              "alter quotes a hidden value",
+              "test LostErasuresTest alterQuotesNoHiddenValue",
+              new Edit(
+                  "client.Alteration",
+                  "mayQuoteAHiddenValue.rethrowUnless(PermacodeException.Kind.INVALID);",
+                  "mayQuoteAHiddenValue.rethrowUnless(PermacodeException.Kind.DENIED);")),
+          new Plant(
+              "a lease never ends",
+              "test LostErasuresTest aStandbyHidesItsOriginalsErasureWithinALease",
+              new Edit(
+                  LEASES, "Duration.ofMillis(granted.lease().millis())", "Duration.ofDays(1)")),
+          new Plant(
+              "a lease runs from its answer",
+              "test LeasesTest anAnswerThatWaitedOutAPauseRenewsNothing",
+              new Edit(
+                  LEASES, "new Granted(lease, start)", "new Granted(lease, scheduler.nanoTime())")),
+          new Plant(
+              "a leader renews a lease without a majority",
+              "test LeasesTest aLeaderThatIsCutOffRenewsNoLease",
+              new Edit(
+                  KEEPER,
+                  "office.barrier(); Optional<ListWatch.Look> look",
+                  "Optional<ListWatch.Look> look")),
+          new Plant(
+              "a rename does not wait for a node that it has not reached",
+              "test LeasesTest norIsAnOldNameResolved",
+              new Edit("server.leader.LeaseEnds", "call.await(Lease.LONGEST);", "call.cancel();")),
+          new Plant(
+              "a failure after a change passes for a refusal",
+              "test UnknownOutcomesTest ifItIsTakenOverAfterTheListTheOutcomeIsUnknown",
+              new Edit(
+                  "server.leader.Proposed", "throw failure.afterChange();", "throw failure;")));
+
+  private ErasurePlants() {}
+}

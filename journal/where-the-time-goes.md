@@ -14,6 +14,10 @@ The command and its local worker have no cores of their own, and their time show
 
 Sixteen such machines are not 250. They share one disk and one memory bus, their network has no latency, and each has 16 times the rows, so its pieces are far larger. The table shows the costs that grow with the rows, and understates those that grow with the machines.
 
+They also share one `--out` folder, where real machines each have their own. Workers that collide when they publish there sleep for a random time, so the tail of `write`, and the idle time in it, are overstated.
+We tried `--out /proc/self/cwd/...`, which is another folder in each worker. In one small run on three machines the last writer was then 14 ms late, where other runs had 50 to 200. But no local worker takes a command with such a path,
+and the cold command began the load after 0.95 s in place of 0.2. That distorts the hour too, so it was not kept. A mount namespace for each worker would have neither fault, but needs privileges.
+
 ## Phases
 
 The product logs the end of each phase at debug level (`PhaseLog`, under the name `dev.permacode.phases`). The log supplies the time, to the millisecond. If a phase ends more than once, the last end counts.

@@ -89,6 +89,9 @@ A page describes the product as it was when the page was written, so its names a
 - [The Spark connector](spark.md)
 - [Bitmaps and counts](counts.md)
 - [Tables of bitmaps, and SQL](bitmap-tables.md)
+- [Each bitmap cell names its dictionary](tags-in-cells.md)
+- [Questions that can only give 0](questions-that-give-zero.md)
+- [What a table sums up](what-a-table-sums-up.md)
 
 ## Running and shipping
 

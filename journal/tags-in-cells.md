@@ -30,3 +30,15 @@ A tag only refuses. Old cells have none and must merge with new ones, and the re
 
 `permacode_bitmap_agg` gets its tag when the query is planned, from the marks that were traced for the check of merges. If the trace breaks, as at a checkpoint of codes, the mark in the column's metadata serves.
 That may be stale, but a wrong tag can only cause a refusal.
+
+## What it costs
+
+12 million rows in 200,000 skewed groups, with `--local`, on five cores of an overloaded machine. Four runs of each, in turns:
+
+| | 0.6.0 | With tags |
+|---|---|---|
+| `bitmap --table`, seconds | 2.66, 2.68, 3.08, 3.58 | 2.76, 2.81, 3.27, 3.32 |
+| `count --by`, seconds | 1.33, 1.34, 1.38, 1.53 | 1.31, 1.32, 1.44, 1.68 |
+| The table, MB | 44.2 | 44.7 |
+
+The runs differ among themselves by more than the releases do, so a cost of a few percent would not show here.

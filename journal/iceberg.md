@@ -90,6 +90,8 @@ No Hadoop jar is on the class path, even in the tests. pyiceberg's variables wer
 Whenever a run waits for the outside, it may crash, a rival may overtake it, or the dictionary may be erased from, restored, imported or renamed. Commits are lost, repeated, or arrive late.
 After every commit to `main`, each row is checked against the source that the run saw, and each code against the history that the table's mark names.
 
+- **Seeds 0 to 399 passed:** 38,636 events, with 10,176 commits to `main`, 8,010 runs inside other runs, 2,582 crashes, 3,812 restores, 1,026 erasures, 387 renames and 188 imports.
+  So did seeds 400 to 588, which had 18,142 events and planned on Iceberg's own threads, as a command will. With the guards in place, no seed has failed.
 - **The suite** plays 8 seeds. With the module's other tests and its planted bugs, that took 66 core-seconds.
 - **20 planted bugs** are all caught, each within the first 28 seeds. One, that compacted files are trusted, outlasted a search of several minutes until the model got an event that compacts a whole target and then loses history.
 - **The other tests** use SQLite, PostgreSQL 15, and MinIO with keys that the REST server vends. Three runs also race on threads of their own, with SQLite and files on disk.
@@ -104,6 +106,7 @@ OAuth beyond a refused request, and any hosted catalog. The catalogs that forbid
 - A row whose time is null is outside every bound. Bounds are numbers, dates and timestamps, and not text.
 - The guard on bitmaps sees only whole partitions. Retention that takes part of one is copied.
 - A change of schema is committed before the rows, so it stays if the run is then refused. So does a branch that was opened.
+- A catalog that forbids something with 409 or 500 is taken to be busy. The run gives up with its words, and leaves a table that it created empty.
 - A run that is refused by the catalog looks at its own table and then drops it, in two requests. If it stalled between them while a smaller rival published, that rival's table would be dropped. Its files would remain, and the next run would make it again.
 - Remote signing, SigV4 for REST, `.pyiceberg.yaml`, and pyiceberg's `auth.*` and `ssl.*` are not read. Settings for roles, profiles and server-side encryption are refused.
 

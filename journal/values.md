@@ -84,12 +84,12 @@ Two faults had one cause: a kind was judged by the spellings of the ids alone. A
 | **Refuse any, unless `--null` names it or `--max-invalid` covers their share** | Kept. Both are the user's word that such rows get null codes. The refusal offers the share only up to 10%. |
 
 The leader can't read strings, so it advises a kind only if the spellings show no value of another sort (`Spelling.showsOtherThan`). Spellings have no counts, so one
-`guest` among the UUIDs ends the advice, though `alter --as uuid --null guest` would work.
+`guest` among the UUIDs ends the advice, though `alter --as uuid --null guest` would work. Raw UUIDs are the exception, since a few in a million are text by chance: the first form of this rule gave them no advice.
 
 A check of held strings misses the way back. Every string fits `bytes`, but a tester (a model) loaded 100 UUIDs in capitals under `--as uuid`, altered to bytes, and
 counted 201 users of 101: only the lower case is held. So a dictionary that holds anything keeps `uuid` or `integer`. Refusing outright would trap one that an earlier
 release had wrongly given a kind, or a lost alter that must be repeated, so `alter --exact` is the way out. Recording which spellings a kind has read would let more alters pass,
-but costs every row of the hour a scan, and says nothing of earlier releases' loads.
+but costs every row of the hour a scan, and says nothing of earlier releases' loads. Two earlier reproductions, `one-version-read-under-two-rules` and `rerun-with-old-kind`, alter from integers to bytes as a step, and now add `--exact`.
 
 After an erasure no survey is trusted, and a run's own `--as` needs `--exact`. `erase` still surveys first, since a spelling that is known refuses even an exact run.
 

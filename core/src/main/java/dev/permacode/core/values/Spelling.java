@@ -321,6 +321,12 @@ public record Spelling(
     };
   }
 
+  /** Whether 16 raw bytes that happen to be text could have it. */
+  boolean mayBeOfRawUuid() {
+    return family == Family.EMAIL
+        || (family == Family.TEXT && style != Style.BINARY && style != Style.NULL_MARKER);
+  }
+
   /** Whether an id that is spelled so is not in {@link Form#STANDARD}. */
   boolean differsFromStandard() {
     return switch (style) {

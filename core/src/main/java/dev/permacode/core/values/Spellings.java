@@ -82,7 +82,10 @@ public record Spellings(@Tag(1) List<Spelling> all) {
 
   /** Whether each value that has these spellings is of the kind, or one of the nulls. */
   boolean fit(ValueKind kind, List<String> nulls) {
+    // Among many raw UUIDs a few are text by chance, and those are read as UUIDs too.
+    boolean textIsChance = kind == ValueKind.UUID && hasRawIds(length -> length == Uuids.BYTES);
     return all.stream()
+        .filter(each -> !(textIsChance && each.mayBeOfRawUuid()))
         .noneMatch(
             each ->
                 each.style() == Style.NULL_MARKER

@@ -13,6 +13,7 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -95,6 +96,25 @@ class KindFitsTest {
 
     assertThat(ids.alterExactly(rule -> rule.withKind(ValueKind.BYTES)).kind())
         .isEqualTo(ValueKind.BYTES);
+  }
+
+  @Test
+  void rawUuidsOfWhichOneLooksLikeTextAreAdvisedAndGivenTheirKind() {
+    Random random = new Random(1);
+    Strings raw = Strings.of(List.of("Spring Sale 2024"));
+    for (int row = 0; row < 2_000; row++) {
+      byte[] id = new byte[16];
+      random.nextBytes(id);
+      raw.add(id, 0, id.length);
+    }
+    Dictionary ids = holding(List.of());
+    long code = ids.load(LoadOptions.defaults().withReading(Reading.EXACT), raw).codes().get(0);
+
+    assertThatThrownBy(() -> ids.load(Strings.of(List.of(LOWER))))
+        .hasMessageContaining("--as uuid");
+    ids.alter(ValueKind.UUID);
+
+    assertThat(ids.load(raw).codes().get(0)).isEqualTo(code);
   }
 
   @Test

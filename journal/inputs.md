@@ -58,3 +58,16 @@ only if it has a file that the pattern could match, or one that shows no partiti
 | **A checksum of the name, from 2^30** (chosen) | It needs nothing but the name. Two names agree once in 537 million, and that is refused. Protocol Buffers' field numbers, which become ids, end below 2^29. |
 
 A file with no ids still gets none.
+
+## Cost
+
+Milliseconds to find 20,000 files on a disk, on four cores of a busy machine, in turns with 0.6.0. Each is the mean of three to six processes, with the worst in brackets.
+
+| | 0.6.0, first time | Now | 0.6.0, best of eight | Now |
+|---|---|---|---|---|
+| One folder | 683 (755) | 687 (718) | 204 (244) | 231 (253) |
+| 2,000 partitions | 1,019 (1,047) | 994 (1,020) | 372 (419) | 382 (413) |
+| A shell's glob of one folder | 1,288 (1,321) | 1,183 (1,244) | 609 (661) | 525 (576) |
+| A shell's glob of the partitions | 1,500 (1,620) | 1,634 (1,720) | 743 (784) | 794 (873) |
+
+The last two rows are from before two savings. At first one folder took 9% longer: each file's folder was looked up again, and each name was held against every sign. A quoted pattern costs about what the shell's glob does.

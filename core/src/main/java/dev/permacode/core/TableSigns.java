@@ -2,6 +2,7 @@ package dev.permacode.core;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,7 +90,24 @@ public final class TableSigns {
   /** What the names start with that {@link #among} looks at. */
   public static final Set<String> PREFIXES = prefixesOf(ENTRIES);
 
+  /**
+   * A listing may have many thousands of names, and most are ruled out by their first character.
+   */
+  private static final String ENTRIES_START_WITH =
+      PREFIXES.stream()
+          .map(prefix -> prefix.substring(0, 1))
+          .distinct()
+          .collect(Collectors.joining());
+
+  private static final String DATA_FILES_START_WITH = "d0123456789";
+
   private TableSigns() {}
+
+  private static List<Entry> candidates(List<Entry> entries, String firstCharacters, String name) {
+    return !name.isEmpty() && firstCharacters.indexOf(name.charAt(0)) >= 0
+        ? entries
+        : Collections.emptyList();
+  }
 
   private static Entry entry(String table, String prefix, String rest) {
     return new Entry(table, prefix, Pattern.compile(Pattern.quote(prefix) + rest), null);
@@ -105,7 +123,7 @@ public final class TableSigns {
 
   /** Whether {@link #among} needs to be given this name. */
   public static boolean mayBeOne(String name) {
-    for (Entry entry : ENTRIES) {
+    for (Entry entry : candidates(ENTRIES, ENTRIES_START_WITH, name)) {
       if (entry.isNamed(name)) {
         return true;
       }
@@ -117,7 +135,7 @@ public final class TableSigns {
   public static Optional<Sign> among(Collection<String> names, Subfolders subfolders)
       throws IOException {
     for (String name : names) {
-      for (Entry entry : ENTRIES) {
+      for (Entry entry : candidates(ENTRIES, ENTRIES_START_WITH, name)) {
         Pattern inside = entry.inside;
         if (entry.isNamed(name)
             && (inside == null
@@ -131,7 +149,7 @@ public final class TableSigns {
 
   /** In the name of a file of data. */
   public static Optional<Sign> inFileName(String name) {
-    for (Entry entry : DATA_FILES) {
+    for (Entry entry : candidates(DATA_FILES, DATA_FILES_START_WITH, name)) {
       if (entry.isNamed(name)) {
         return Optional.of(new Sign(entry.table, name));
       }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -370,7 +371,7 @@ final class OnWorkersTest extends Workbench {
     run("load", load, 2, "--max-new", 5).failed(1, "--max-new");
     Path broken = folder.resolve(write("lake/b/in/2.txt.gz", "not gzip"));
     run("load", load, 2).failed(1, "2.txt.gz");
-    Files.delete(broken);
+    new GZIPOutputStream(Files.newOutputStream(broken)).close();
     assertThat(committedLoads()).isEmpty();
 
     JsonNode report = run("load", load, 2).json();

@@ -358,7 +358,11 @@ final class Bucket {
       } finally {
         racers.forEach(Transfer::close);
       }
-      delete(unusedKey);
+      try {
+        delete(unusedKey);
+      } catch (FileSystemException soItStays) {
+        // The key has one byte and a hidden name, so it harms nobody.
+      }
       // There is no winner if its answer was lost, and its request was sent again.
       hasDecidedARace = winners <= 1;
     }

@@ -43,7 +43,10 @@ final class WitnessPlants {
           new Plant(
               "a catalog that is not vouched for abandons a load",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",
-              new Edit(LEADER, "witness.hasVouched()", "true")),
+              new Edit(
+                  LEADER,
+                  "options.abandonAfter(), witness.hasVouched()",
+                  "options.abandonAfter(), true")),
           new Plant(
               "a catalog that is not vouched for lets a load be withdrawn",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotWithdrawn",

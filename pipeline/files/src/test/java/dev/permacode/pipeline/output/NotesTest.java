@@ -189,7 +189,10 @@ final class NotesTest extends OneLake {
 
   @Test
   void aRunThatHadNamedItsFilesIsMadeGoodWithoutARestatedPartition() throws IOException {
-    stallAfter("eu/a us/b --command encode", "create .*/out/_permacode/open/.*_2_$").actor.kill();
+    String lastNoteOfItsSurvey = "create .*/out/_permacode/open/.*_\\w{16}_3_\\d_0_";
+    Actors.Actor failed = stallAfter("eu/a us/b --command encode", lastNoteOfItsSurvey).actor;
+    assertThat(failed.step(1)).isTrue();
+    failed.kill();
     load("c --revision 2 --out out/eu --command encode");
     load("us/b --command encode");
     assertHolds("eu/c us/b");

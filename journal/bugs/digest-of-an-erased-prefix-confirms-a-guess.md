@@ -8,4 +8,4 @@
 
 **Fix.** It is open. None has been tried. A key would lie in the same files.
 
-**Test.** [Its script](../../verification/known-issues/cases/digest-of-an-erased-prefix-confirms-a-guess.sh) expects the fault.
+**Test.** [Its script](../../verification/known-issues/cases/limits/digest-of-an-erased-prefix-confirms-a-guess.sh) expects the fault.

@@ -16,4 +16,4 @@
 
 Refusing gaps in a day's numbers would refuse every table with a quiet hour, and still miss the last one.
 
-**Test.** `OpenIssuesTest`, and `OwnFilesTest.anHourWhoseFolderOnlyWorkersMayMakeIsMissedThoughNoneIsUp`, which are expected to fail.
+**Test.** `TracelessHoursTest`, and `OwnFilesTest.anHourWhoseFolderOnlyWorkersMayMakeIsMissedThoughNoneIsUp`, which are expected to fail.

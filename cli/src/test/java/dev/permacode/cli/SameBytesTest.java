@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -20,12 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Faults that leave the very bytes of a sound file. Each test first shows that, so whatever refused
- * the one would refuse the other.
+ * the one would refuse the other, and then pins the limit that the manual states.
  */
 final class SameBytesTest extends Workbench {
-  private static final String CODES = "codes-that-nothing-tells-apart";
-  private static final String DAMAGE = "damage-that-leaves-a-sound-file";
-
   @BeforeEach
   void createDictionary(TestCluster cluster) throws Exception {
     create(cluster, new Model());
@@ -35,14 +31,8 @@ final class SameBytesTest extends Workbench {
     return Files.readString(folder.resolve(file), ISO_8859_1);
   }
 
-  private static void expectRefusal(String issue, Cli.Result result) throws Exception {
-    assertThat(result.status()).as("%s", result).isIn(0, 1);
-    KnownIssue.expectFailure(issue, () -> result.failed(1));
-  }
-
   @Test
-  void anotherDictionarysCodesAreRefusedAwayFromTheirManifest(TestCluster cluster)
-      throws Exception {
+  void anotherDictionarysCodesPassOnlyAwayFromTheirManifest(TestCluster cluster) throws Exception {
     run("load", write("theirs.txt", "phone\n"), "--out=theirs").succeeded();
     create(cluster, new Model());
     run("load", write("ours.txt", "ann\n"), "--out=ours").succeeded();
@@ -50,12 +40,13 @@ final class SameBytesTest extends Workbench {
     assertThat(codes).isEqualTo(bytesOf("ours/ours.txt"));
     run("decode", "theirs/theirs.txt", "--out=-").failed(1, "different dictionary");
 
-    expectRefusal(CODES, start("decode", "-", "--out=-").feed(codes).await());
+    assertThat(start("decode", "-", "--out=-").feed(codes).await().succeeded().out())
+        .isEqualTo("ann\n");
   }
 
   /** Unlike the others, this file does tell. */
   @Test
-  void soAreThoseBesideValuesThatTheyDoNotStandFor() throws Exception {
+  void thoseBesideValuesThatTheyDoNotStandForAreRefused() throws Exception {
     run("load", write("ours.txt", "ann\n")).succeeded();
 
     String rows = "id,id_code\nann,1\nphone,1\n";
@@ -126,32 +117,32 @@ final class SameBytesTest extends Workbench {
   }
 
   @Test
-  void aFileThatIsCutBetweenRowsIsRefused() throws Exception {
+  void aFileThatIsCutBetweenRowsLoads() throws Exception {
     String cut = bytesOf(write("whole.txt", List.of("ann", "bob", "eve"))).substring(0, 8);
     assertThat(cut).isEqualTo(bytesOf(write("shorter.txt", List.of("ann", "bob"))));
 
-    expectRefusal(DAMAGE, run("load", write("cut.txt", cut)));
+    assertThat(run("load", write("cut.txt", cut)).succeeded().out()).contains("2 rows");
   }
 
   @Test
-  void soIsAPipeWhoseWriterDies() throws Exception {
+  void soDoesAPipeWhoseWriterDies() throws Exception {
     Cli piped = cli.inShell("sh -c 'echo ann; kill -KILL $$; echo bob' | \"$@\"");
 
-    expectRefusal(DAMAGE, piped.run("load", dictionary, "-"));
+    assertThat(piped.run("load", dictionary, "-").succeeded().out()).contains("1 row");
   }
 
   @Test
-  void soIsAChangedValueInParquetWithNoChecksum() throws Exception {
+  void soDoesAChangedValueInParquetWithNoChecksum() throws Exception {
     String damaged = bytesOf(parquetOf("ann", "bob", "eve")).replace("bob", "cob");
     assertThat(damaged).isEqualTo(bytesOf(parquetOf("ann", "cob", "eve")));
 
-    expectRefusal(
-        DAMAGE,
-        run("load", Files.writeString(folder.resolve("damaged.parquet"), damaged, ISO_8859_1)));
+    run("load", Files.writeString(folder.resolve("damaged.parquet"), damaged, ISO_8859_1))
+        .succeeded();
+    run("encode", write("cob.txt", "cob\n"), "--out=-").succeeded();
   }
 
   @Test
-  void soIsAChangedBitmapAwayFromItsManifest() throws Exception {
+  void aChangedBitmapIsCountedOnlyAwayFromItsManifest() throws Exception {
     cli.run("bitmap", write("a.txt", "64\n"), "--out=a").succeeded();
     cli.run("bitmap", write("b.txt", "65\n"), "--out=b").succeeded();
     String damaged = bytesOf("a/@all.roaring").replace((char) 64, (char) 65);
@@ -161,7 +152,7 @@ final class SameBytesTest extends Workbench {
     }
     cli.run("count", "a/@all.roaring").failed(1, "@all.roaring");
 
-    expectRefusal(DAMAGE, cli.run("count", "away.roaring"));
+    assertThat(cli.run("count", "away.roaring").succeeded().out()).isEqualTo("1\n");
   }
 
   private String parquetOf(String... ids) throws Exception {

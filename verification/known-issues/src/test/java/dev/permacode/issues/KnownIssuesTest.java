@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class KnownIssuesTest {
   private static final Path CASES = Cli.CHECKOUT.resolve("verification/known-issues/cases");
   private static final Path FIXED = CASES.resolve("fixed");
+  private static final Path LIMITS = CASES.resolve("limits");
   private static final int RIGHT = 0;
   private static final int FAULT = 1;
 
@@ -32,6 +33,10 @@ final class KnownIssuesTest {
 
   static List<String> fixedNames() throws IOException {
     return namesIn(FIXED);
+  }
+
+  static List<String> limitNames() throws IOException {
+    return namesIn(LIMITS);
   }
 
   private static List<String> namesIn(Path folder) throws IOException {
@@ -47,12 +52,12 @@ final class KnownIssuesTest {
   }
 
   @Test
-  void eachIsInTheReadmeAndTheJournal() throws IOException {
-    String readme = Files.readString(Cli.CHECKOUT.resolve("README.md"));
+  void eachIsListedAndHasItsPage() throws IOException {
+    String list = Files.readString(Cli.CHECKOUT.resolve("docs/known-issues.md"));
     for (String name : names()) {
       String page = "journal/bugs/" + name + ".md";
       assertThat(Cli.CHECKOUT.resolve(page)).exists();
-      assertThat(readme.contains(page)).as("the README links to %s", page).isTrue();
+      assertThat(list.contains(page)).as("the known issues link to %s", page).isTrue();
     }
   }
 
@@ -73,6 +78,13 @@ final class KnownIssuesTest {
   @MethodSource("fixedNames")
   void staysFixed(String name) throws Exception {
     run(FIXED.resolve(name + ".sh")).succeeded();
+  }
+
+  @ParameterizedTest
+  @MethodSource("limitNames")
+  void isAsTheManualSays(String name) throws Exception {
+    Cli.Result result = run(LIMITS.resolve(name + ".sh"));
+    assertThat(result.status()).as("%s", result).isEqualTo(FAULT);
   }
 
   private static Cli.Result tryToShow(Path script) throws Exception {

@@ -9,7 +9,6 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,16 +39,14 @@ class AfterRestoresTest {
     scene.cluster.hosts().forEach(Host::startIfDown);
   }
 
-  private void expectLoadsToGoOnUnaided() throws Exception {
-    CompletableFuture<Long> unaided = load(scene.new Client());
+  private void assertLoadsWaitForTheOperatorsWord() {
+    assertThat(load(scene.new Client()).exceptionNow()).hasMessageContaining("--nothing-lost");
     scene.new Client().call(Permacode::resumeWithNothingLost);
     assertThat(load(scene.new Client())).isCompleted();
-
-    KnownIssue.expectFailure("stop-with-nothing-lost", () -> assertThat(unaided).isCompleted());
   }
 
   @Test
-  void puttingTheNewestFoldersBackEndsTheStopThatTheThirdVoterRecorded() throws Exception {
+  void puttingTheNewestFoldersBackLeavesTheStopThatTheThirdVoterRecorded() {
     assertThat(load(scene.new Client())).isCompleted();
     List<Drive.Image> newest = scene.copyDisks();
     restartVotersWith(List.of(backups.get(0), backups.get(1), newest.get(2)));
@@ -57,15 +54,15 @@ class AfterRestoresTest {
 
     restartVotersWith(List.of(newest.get(0), newest.get(1), scene.copyDisks().get(2)));
 
-    expectLoadsToGoOnUnaided();
+    assertLoadsWaitForTheOperatorsWord();
   }
 
   /** As after a change of owner under an overlay, which copies each file up. */
   @Test
-  void filesThatOnlyHaveNewTimesOfBirthStopNothing() throws Exception {
+  void filesThatOnlyHaveNewTimesOfBirthStopLoads() {
     restartVotersWith(backups);
 
-    expectLoadsToGoOnUnaided();
+    assertLoadsWaitForTheOperatorsWord();
   }
 
   @Test

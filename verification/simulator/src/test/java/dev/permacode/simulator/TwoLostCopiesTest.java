@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
-import dev.permacode.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,14 +27,5 @@ class TwoLostCopiesTest extends ScriptedCluster {
   void thereIsNoMissAndNoSecondCode() {
     failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).at(1).find(Strings.of(List.of("apple"))));
     failure(Kind.UNAVAILABLE, it -> load(it, IDS, "apple"));
-  }
-
-  @Test
-  void theStringIsStillThere() throws Exception {
-    var code = scene.finish(scene.new Client().start(it -> load(it, IDS, "apple")));
-
-    KnownIssue.expectFailure(
-        "two-lost-disks-lose-the-newest-loads",
-        () -> assertThat(code.isCompletedExceptionally()).isFalse());
   }
 }

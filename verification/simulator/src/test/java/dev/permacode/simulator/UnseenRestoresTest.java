@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +29,10 @@ class UnseenRestoresTest {
       assertThat(load(IDS, "banana")).isEqualTo(2);
     }
 
-    void expectItsCodeToBeGivenAgain() throws Exception {
+    void assertItsCodeIsGivenAgain() {
       CompletableFuture<Long> cherry =
           scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry")));
-      KnownIssue.expectFailure(
-          "nothing-remembers-the-lost-codes",
-          () -> assertThat(cherry.exceptionally(_ -> 0L).resultNow()).isNotEqualTo(2));
+      assertThat(cherry).isCompletedWithValue(2L);
     }
 
     void startAfresh() {
@@ -48,56 +45,56 @@ class UnseenRestoresTest {
   }
 
   @Test
-  void everyDiskGoesBackWithNoWitness() throws Exception {
+  void everyDiskGoesBackWithNoWitness() {
     Story story = new Story(false);
     story.restore(story.old);
 
-    story.expectItsCodeToBeGivenAgain();
+    story.assertItsCodeIsGivenAgain();
   }
 
   @Test
-  void theOnlyNodeThatKnowsBetterIsDown() throws Exception {
+  void theOnlyNodeThatKnowsBetterIsDown() {
     Story story = new Story(false);
     story.scene.host(3).losePower();
     List.of(0, 1, 2).forEach(each -> story.scene.host(each).stopWith(story.old.get(each)));
     story.cluster.hosts().subList(0, 3).forEach(Host::startIfDown);
 
-    story.expectItsCodeToBeGivenAgain();
+    story.assertItsCodeIsGivenAgain();
   }
 
   @Test
-  void theWitnessGoesBackToo() throws Exception {
+  void theWitnessGoesBackToo() {
     Story story = new Story(true);
     story.cluster.witness.files().clear();
     story.cluster.witness.files().putAll(story.oldWitness);
     story.restore(story.old);
 
-    story.expectItsCodeToBeGivenAgain();
+    story.assertItsCodeIsGivenAgain();
   }
 
   @Test
-  void theOperatorNamesTooLowACodeWithNoWitness() throws Exception {
+  void theOperatorNamesTooLowACodeWithNoWitness() {
     Story story = new Story(false);
     story.restore(story.old.stream().map(Drive.Image::copied).toList());
     story.call(it -> it.resume(Story.IDS, 1));
 
-    story.expectItsCodeToBeGivenAgain();
+    story.assertItsCodeIsGivenAgain();
   }
 
   @Test
-  void initIsRunOnEmptiedSeedsWithNoWitness() throws Exception {
+  void initIsRunOnEmptiedSeedsWithNoWitness() {
     Story story = new Story(false);
     story.startAfresh();
 
-    story.expectItsCodeToBeGivenAgain();
+    story.assertItsCodeIsGivenAgain();
   }
 
   @Test
-  void orWithAnEmptyFolderInItsPlace() throws Exception {
+  void orWithAnEmptyFolderInItsPlace() {
     Story story = new Story(true);
     story.cluster.witness.setHealth(SimWitness.Health.UNMOUNTED);
     story.startAfresh();
 
-    story.expectItsCodeToBeGivenAgain();
+    story.assertItsCodeIsGivenAgain();
   }
 }

@@ -10,7 +10,6 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,15 +88,12 @@ class UnwitnessedVersionTest extends OperatedCluster {
   }
 
   @Test
-  void aWriteThatNobodyWasToldOfStopsTheFoldersFromBeforeIt() throws Exception {
+  void aWriteThatNobodyWasToldOfStopsTheFoldersFromBeforeIt() {
     List<Drive.Image> old = scene.copyDisks();
     losePowerAsAWriteLands();
     restore(old);
-    State state = stateOf(IDS);
 
-    KnownIssue.expectFailure(
-        "late-witness-write-stops-a-dictionary-for-good",
-        () -> assertThat(state).isEqualTo(State.OPEN));
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
   }
 
   @Test

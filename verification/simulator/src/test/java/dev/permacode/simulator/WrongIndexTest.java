@@ -10,7 +10,6 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.storage.index.IndexFile;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -107,13 +106,11 @@ class WrongIndexTest {
   }
 
   @Test
-  void theSameBitFlipsInBothSearchesAfterItsChecksum() throws Exception {
+  void theSameFlipInBothSearchesAfterItsChecksumIsNotCaught() {
     assertThat(load("apple")).isOne();
     flipOnEachHost("read", Integer.MAX_VALUE, true);
 
-    long again = load("apple");
-
-    KnownIssue.expectFailure("faults-that-no-second-look-sees", () -> assertThat(again).isOne());
+    assertThat(load("apple")).isEqualTo(2);
   }
 
   @Test

@@ -3,7 +3,7 @@ package dev.permacode.testkit;
 import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-/** Marks a test of an open bug as expected to fail. The README lists each under "Known issues". */
+/** Marks a test of an open bug as expected to fail. docs/known-issues.md lists each. */
 public final class KnownIssue {
   private KnownIssue() {}
 
@@ -25,6 +25,6 @@ public final class KnownIssue {
     } catch (AssertionError stillThere) {
       abort("Known issue %s: %s".formatted(name, stillThere.getMessage()));
     }
-    fail("Known issue %s is gone. Unmark its test, and take it out of the README.".formatted(name));
+    fail("Known issue %s is gone. Unmark its test, and take it off the list.".formatted(name));
   }
 }

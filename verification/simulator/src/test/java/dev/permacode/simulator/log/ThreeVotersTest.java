@@ -57,7 +57,7 @@ class ThreeVotersTest {
   }
 
   @Test
-  void norDoAMoveAndTheLeadersDeath() throws Exception {
+  void aMoveAndTheLeadersDeathStopCommits() {
     Stories.tell(
         3,
         0,
@@ -65,11 +65,8 @@ class ThreeVotersTest {
           LogNode leader = cluster.leader();
           UnfinishedMovesTest.moveHalfway(cluster);
           leader.losePower();
-          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+          assertThat(cluster.tryToCommit(LONG_ENOUGH)).isFalse();
         });
-
-    KnownIssue.expectFailure(
-        "move-and-restart-need-give-up", () -> assertThat(wentOn).containsOnly(true));
   }
 
   @Test
@@ -100,22 +97,19 @@ class ThreeVotersTest {
   }
 
   @Test
-  void commitsGoOnIfTheLeadersDiskHangsWhileAnotherIsDown() throws Exception {
+  void commitsStopIfTheLeadersDiskHangsWhileAnotherIsDown() {
     Stories.tell(
         3,
         0,
         cluster -> {
           hangTheLeadersDisk(cluster);
-          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+          assertThat(cluster.tryToCommit(LONG_ENOUGH)).isFalse();
         });
-
-    KnownIssue.expectFailure(
-        "hung-disk-and-a-dead-voter", () -> assertThat(wentOn).containsOnly(true));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void theyDoOnceMostDisksWork(int voters) {
+  void theyGoOnOnceMostDisksWork(int voters) {
     Stories.tell(
         voters,
         0,

@@ -148,6 +148,8 @@ class Values(GatewayTest):
 
 class Rule(GatewayTest):
     def test_another_spelling_is_refused_until_a_field_settles_it(self) -> None:
+        # A kind is advised only if every held value fits it.
+        self.dictionary = new_dictionary()
         ids = [str(uuid.uuid5(uuid.NAMESPACE_OID, str(number))) for number in range(50)]
         upper = [each.upper() for each in ids]
         codes = rows(self.call("load", ids))

@@ -178,7 +178,7 @@ A second reader (a model) judged them, and the changes after abc26198 through b7
 
 ## With a witness in every cluster
 
-These changed when `--witness none` went, and [lists](../erasure-lists.md) and [leases](../leases.md) came. Their author, a model, lists them here. They await a second reader.
+These changed when `--witness none` went, and [lists](../erasure-lists.md) and [leases](../leases.md) came. Their author, a model, lists them here. [The verdicts](#a-second-reading-since-060) follow.
 
 | Test | Change |
 |---|---|
@@ -198,3 +198,62 @@ These changed when `--witness none` went, and [lists](../erasure-lists.md) and [
 | The script `drop-forgets-an-erasure-that-only-nodes-knew` | It names a witness, and no longer needs `resume` to be refused first. |
 | `FullNodesTest`'s set-up | In seed 3, now another run, a late copy came in two files, which the node could rewrite, so it had no file to give up. Of 40 seeds that was the only one. Such a node now gets another's single file first, and all three must still give theirs up. |
 | `BackupsTest.anEarlierVersionIsErasedFromByTheNewestRule` | Before the `resume` a dry run must find the value, and `erase` is refused. It erases after that. |
+
+## A second reading since 0.6.0
+
+A second reader (a model) judged the changes after f77c00bd, through c6775767. It wrote none of them. Where a row names no run, it only read.
+
+### Tests that had no witness
+
+Each now has one, and no test or script still runs without. Their seeds' numbers and their limits are the same.
+
+| Test | Verdict |
+|---|---|
+| The four of `HistoryTest`, and the one of `RemadeClusterTest` | As strict. Only the line that makes the cluster differs. |
+| `CatalogServiceTest`, `PermissionsTest`, `StaleRequestTest`, and all on `SoloNode` or `LocalNodes` | As strict. The witness changed no assertion. |
+| `WitnessOptionTest` | Stricter: `none` must be refused too. |
+| The fault check's `resume-old-catalogs` and `forks` | As strict. Faults and checks are the same, and the witness is deleted while every node is down. |
+| The simulator's storms and scenes | As strict. The emptied witness does not stand in for the nodes' evidence. The 36 scripted plants of `LatestTest`, `OldCatalogTest`, `LostRuleTest`, `LastingClientTest`, `GrownClusterTest`, `HousekeepingTest`, `HoldsAndStopsTest`, `BackupTest`, `WitnessTest` and `FullNodesTest` were run, and all are caught. So is "a resume below a code that a node has seen is taken", at seed 1, which passes without it. |
+| `ToldOnlyOnceWitnessed` | Stricter in what it watches. "Latest" is owed later, but it must be, since a version that the witness lacks may not be shown. |
+| `LossAfterResumeTest`, `RestoredDisksTest`, `UnseenRestoresTest`, `WitnessMemoryTest` | As strict. Only the former expected failures assert something else. |
+| `RememberedErasuresTest` | A null is allowed beside the refusal, and the value still never is. `aDropDoesNotForgetIt` keeps the story that the script `drop-forgets-an-erasure-that-only-nodes-knew` lost with its lasting witness. |
+
+### Checks that were put back
+
+Each passes.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `NotesTest.aPartitionMissesAPartWhoseNoteThereWasForgotten` | Its first part went on for 100 requests where it had made one, so it no longer stalled there. | It makes two. With one, the other part gives up waiting for it, and nothing is wrong. Seven other counts from 3 to 40 passed too. |
+| `OpenIssuesTest.aPartitionsReaderWaitsForARunThatCommitsBesideOneOfNewNames` | It was deleted, and nothing took its place. | The second run is now refused, and both readers wait. `NotesTest.aRunOfOtherNamesIsRefusedBesideOneThatHasListedItsInputs` requires that. |
+| `MergeChecks.setsWhoseMarkVouchesForNoCodeAreNotMerged` | The command now refuses the copy for its cells' tags, so nothing showed that its mark vouches for no code. | Spark must refuse it for that. It was run on Spark 3.5. |
+| `TableChecks.aDeltaTableNeverVouches` | For a file that was taken out of its table, any refusal that names `--assume-same` passed. | It must also say "vouches for no code". It was run on Spark 3.5. |
+
+### Other changes
+
+| Change | Verdict |
+|---|---|
+| `Promises.passesOver` (9b81b091) | The model was wrong. A rerun is any run of that folder, id and revision. It still passes over only a partition that has a higher revision, and for which it has no file. Seed 9001800 was not run again. |
+| The rest of `Promises`, `Lake` and `OverlappingRunsTest` | Stricter. Bitmaps and retries each lost an excuse, and late notes are a new fault. `Lake` takes a record in `done/` for the start of a run's end, which is when its notes stop counting. |
+| `AllIsWell` passes over "Add nodes in other racks" | As strict. No earlier run had racks, and a vote that can move is still a problem. But it takes the product's word that none can, so only `CrowdedRackTest` would see a wrong one. |
+| `FullNodesTest` gives a node one file | The set-up was wrong for a node with two small files, which rightly rewrites them. Seeds and assertions are the same, and no seed is skipped. |
+| `WitnessTest` and `UnwitnessedVersionTest`, with no leader and no witness | They are loosened only as far as leases demand. |
+| `LostErasuresTest`, `StoppedDecodesTest`, `CutOffNodeTest`, `RivalsTest`, `ForkedErasuresTest`, `HistoriesDrill`, `Lifetime` | Stricter. An erased value may never decode where its list lasts, and no other may be hidden. |
+| `BackupTest`, `BackupsTest` and `HoldsAndStopsTest` on held restores; `AlterDrill`, `RuleTest`, `WatchedClientTest`, `ErasedIdsTest`, `EraseTest`, `ValuesTest` and `SpellingChecks` on kinds | Each follows a new refusal. `alterExactly` keeps the old workloads. |
+| The rest of `NotesTest`, `OwnFilesTest`, `OutputTest`, `InputTest`, `OnWorkersTest`, `PublishingTest`, `FloorsTest`, `ForgottenTablesTest` | Each follows a stricter rule for retries or `forget`. The deleted tests and the script `unlisted-parts-cannot-be-retried-in-fewer` required retries that must now be refused. |
+| `EarlyDraftsTest` | As strict. A run with fewer files is now refused, so `forget` discards the drafts, and the test now checks that some are gone. |
+| `OnePictureTest` | A finished run's late note must no longer stop readers. An unfinished run's note still must. |
+| `FoldersTest` leaves `done/` out of its check of modes | Those files are empty, and named by a run's id alone. |
+| `CountChecks` | As strict. It works out by itself which questions must be refused, and has 40 where it had 24. |
+| Tests that were deleted from `S3TrapsTest`, `SameBytesTest`, `AdoptionTest`, `ActivityTest`, `StoredSchemasTest` and `OpenIssuesTest`; the field id in `OtherReadersTest` | Their subjects are in `PatternsTest`, `CopiedMarksTest`, `ForgettingTest`, `HungDiskTest`, `FoldersTest`, `NotesTest`, `BinsTest`, `OutputPatternsTest`, `SoleWriterTest`, `TracelessHoursTest` and `OwnReadersTest`. `DigitMemberTest` went with its class. No plant was deleted. |
+| Expected failures that became pins of limits | As strict. Each now asserts what happens. `TwoLostCopiesTest` had such a test already. |
+| The script `own-files-retry-fails-once-a-worker-is-renumbered` | It pins a limit, though it is in `fixed/`. It no longer looks whether the finished hour can be read after the refused rerun. |
+| `EarlierErasuresTest` | **Less strict, and not approved.** Another cluster had to know of 0.5.0's erasure as soon as `upgrade` returned. The test now waits for a file in the witness, which no command waits for and the upgrade steps don't name. Nothing shows any more that an upgrade works while the witness is away. |
+
+### Promises
+
+`docs/promises.md` is narrower only as far as leases demand: pinned reads without most voters need the witness. Its other new limits were known issues before.
+"The witness is down" still holds. In ten simulated runs it failed, hung or was unmounted, and then the leader or every node lost power. A pinned decode worked in each, with and without an earlier erasure.
+
+**One promise is weaker, and is not approved.** In 0.6.0 a dictionary that was known to lack an erasure decoded nothing until its `resume`. If that erasure has no list, its value now decodes.
+The changelog has an upgrade step for it, but a step is no fix. Only the refusal of other values had to go, and only where there is a list.

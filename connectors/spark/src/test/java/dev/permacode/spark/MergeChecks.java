@@ -129,6 +129,8 @@ class MergeChecks extends Checks {
     spark.table("more").write().parquet(folder + "/copy");
     assertThat(command(1, "decode", "users" + plain.name(), folder + "/copy", "--out=-"))
         .contains("different dictionaries");
+    spark.read().parquet(folder + "/copy").createOrReplaceTempView("copy");
+    assertAll(refused("vouches for no code", "SELECT permacode_union_agg(bitmap) FROM copy"));
   }
 
   @Test

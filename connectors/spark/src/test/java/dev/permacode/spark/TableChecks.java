@@ -50,7 +50,7 @@ class TableChecks extends MarkChecks {
   }
 
   /** Spark then takes it on the user's word. The command does only if it is out of its table. */
-  private void assertFileVouchesForNothing(Path file, String inSpark, String byCommand)
+  private void assertFileVouchesForNothing(Path file, String inSpark, String... byCommand)
       throws Exception {
     Dataset<Row> asParquet = spark.read().parquet(file.toString());
     Path out = folder.resolve(UUID.randomUUID().toString());
@@ -71,7 +71,8 @@ class TableChecks extends MarkChecks {
     assertUnverified(readDelta(table), "DeltaParquetFileFormat");
     assertFileVouchesForNothing(file, "_delta_log", "is a Delta table");
     Path takenOut = Files.copy(file, folder.resolve("taken-out.parquet"));
-    assertFileVouchesForNothing(takenOut, "vouches for no code", "--assume-same");
+    assertFileVouchesForNothing(
+        takenOut, "vouches for no code", "vouches for no code", "--assume-same");
   }
 
   /** As with a table that an earlier release began, its schema has the first hour's good mark. */

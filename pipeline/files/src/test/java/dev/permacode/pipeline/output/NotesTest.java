@@ -227,6 +227,16 @@ final class NotesTest extends OneLake {
   }
 
   @Test
+  void aRunOfOtherNamesIsRefusedBesideOneThatHasListedItsInputs() {
+    Lake.Run first = stallAfter("eu/a", "create .*/out/_permacode/open/.*_0_0_\\w{16}_2_.*");
+    assertThat(lake.alone(LoadLine.of("eu/z"))).contains("other inputs");
+    stallAfter(first.actor, "draft .*");
+    first.actor.kill();
+    assertUnreadable("out", "has not finished");
+    assertUnreadable("out/eu", "load");
+  }
+
+  @Test
   void aRunThatStartedBesideAnotherNeedsItsFilesOnceThatHasBegunToPublish() throws IOException {
     load("us/a");
     Lake.Run second = stallAfter("b us/a", "names .*/open");
@@ -342,8 +352,7 @@ final class NotesTest extends OneLake {
   void aPartitionMissesAPartWhoseNoteThereWasForgotten() throws IOException {
     List<Lake.Run> parts = lake.start(LoadLine.of("eu/a eu/b --id h --parts 2"));
     stallAfter(parts.getFirst().actor, "create .*/open/.*_1_h");
-    // It goes on until it waits for the other part.
-    assertThat(parts.getFirst().actor.step(100)).isTrue();
+    assertThat(parts.getFirst().actor.step(2)).isTrue();
     assertThat(finish(parts.getLast())).isEmpty();
     stallAfter(parts.getFirst().actor, "publish /lake/out/_permacode-.*");
     parts.getFirst().actor.kill();

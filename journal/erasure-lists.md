@@ -34,7 +34,9 @@ An erasure is first a file in the witness, and nothing calls it off. `ErasureKee
 
 ## What is left of the times
 
-`legacy/DatedErasures` compares them only for erasures of format 5 whose dictionary never ran on this release. A stopped dictionary that lacks one of those decodes its values, as nothing says which they are.
+`legacy/DatedErasures` compares them only for erasures of format 5 whose dictionary never ran on this release. A stopped dictionary that lacks one of those still decodes nothing.
+The first version let it decode, to be rid of that stop altogether. A tester (a model) showed that the upgrade itself then uncovered a value that 0.6.0 had withheld. The same tester brought a value back
+through a copy of the witness without `erasures/`, so the last list that any entry names now counts as lacked too.
 
 ## Tests
 

@@ -21,11 +21,14 @@ A voter with no lease doesn't wait: it leaves the name to the leader, as it does
 The client's own question is gone, and with it the wait of up to 4 s for an election before a decode.
 
 An empty or unmounted witness lists no erasures. So a reading counts only if it has a record of the dictionary, and that record names the last list.
+Nodes that don't vote at first went by every entry in the witness. A tester (a model) found that a moved cluster's old entry then kept a lost drop alive, so pulses now name the cluster's own.
 
 ## Ending a lease
 
 After `rename`, `drop` and `resume` the leader tells every member to end its lease, and waits 5 s if one doesn't answer. `erase` already asks every node, so its client waits.
 Drained members count too. One that was cut off before its drain still has shards, and may believe that it votes. That makes those commands 5 s slower for good once a machine has left, which seemed better than an exception.
+
+The leader waits by having the client retry. That broke `drop` for an admin with `--dictionary`, whose retry found no name to check, so a drop is now checked by the name that it gives.
 
 ## What it costs
 

@@ -18,6 +18,8 @@ when the next step met a stop. A retry's `NOT_FOUND` also spoke for an earlier t
 Handlers put their checks first, and the rest inside `Proposed`. `ChangeInDoubt` follows a request's tries. A try that was sent *after* the one that was refused doesn't count: it is like any late copy.
 `erase` also tries the witness afresh before it writes its list, so the case that began this is now a true refusal.
 
+A command that can't print its report has made its change all the same, so it exits with 3 too.
+
 Flight needed no new field. The gateway gives `UNKNOWN` for whatever fails after a commit. Python goes by the status alone.
 
 ## Tests

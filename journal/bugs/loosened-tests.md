@@ -182,7 +182,7 @@ These changed when `--witness none` went, and [lists](../erasure-lists.md) and [
 
 | Test | Change |
 |---|---|
-| Every simulated test and seed that had no witness | It has a default one that each new leader finds empty (`Settings.witnessLasts`). So only the nodes' evidence shows a loss, as before. In storms that witness now fails and hangs too. |
+| Every simulated test and seed that had no witness | It has a default one that each new leader finds empty (`Settings.witnessLasts`). So only the nodes' evidence shows a loss, as before. In storms that witness now fails and hangs too. It keeps its lists of erasures once a `Lifetime` has begun. |
 | `ToldOnlyOnceWitnessed` | It now checks those runs too. In them "latest" is owed from when anyone was told of a commit, as with any witness, and no longer from the commit. |
 | `LocalNodes`, `SoloNode` and other nodes in a test's JVM | They have a witness in memory. `LocalNodes` empties it whenever all nodes have stopped. |
 | Four tests of `HistoryTest`, one of `RemadeClusterTest` | The node gets a new default witness at each start. Their assertions are the same. |

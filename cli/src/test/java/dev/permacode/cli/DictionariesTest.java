@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,21 @@ final class DictionariesTest extends Workbench {
         .valueStream()
         .map(it -> it.get("dictionary").asString())
         .toList();
+  }
+
+  @Test
+  void aChangeThatCannotBeReportedIsNoRefusal(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+    loadAndCheck(List.of("ann"));
+    Cli full = cli.inShell("exec \"$@\" >/dev/full");
+    String gone = write("gone.txt", List.of("ann"));
+
+    full.run("erase", dictionary, gone, "--dry-run").failed(1, "No space");
+    full.run("alter", dictionary).failed(1, "No space");
+    full.run("erase", dictionary, gone, "--confirm", dictionary).failed(3, "is made");
+    full.run("alter", dictionary, "--null", "x").failed(3, "is made");
+    full.run("drop", dictionary, "--confirm", dictionary).failed(3, "is made");
+    assertThat(listed()).doesNotContain(dictionary);
   }
 
   @Test

@@ -39,11 +39,16 @@ final class AlterCommand extends DictionaryCommand {
       @Nullable Long maxNew) {}
 
   @Override
+  boolean reportsAChange() {
+    return !changes.isEmpty() || !notNulls.isEmpty();
+  }
+
+  @Override
   void run(Permacode permacode) {
     Dictionary dictionary = dictionary(permacode);
     UnaryOperator<Rule> change = old -> changes.applyTo(withoutNotNulls(old));
     Rule rule =
-        changes.isEmpty() && notNulls.isEmpty()
+        !reportsAChange()
             ? dictionary.rule()
             : exact ? dictionary.alterExactly(change) : dictionary.alter(change);
     printer.print(

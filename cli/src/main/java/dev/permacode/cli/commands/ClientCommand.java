@@ -2,6 +2,7 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
+import dev.permacode.cli.support.StandardOutputException;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
@@ -40,6 +41,11 @@ abstract class ClientCommand implements Callable<Integer> {
     return false;
   }
 
+  /** Whether it changes the cluster before it prints anything. */
+  boolean reportsAChange() {
+    return false;
+  }
+
   abstract void run(Permacode permacode) throws IOException, InterruptedException;
 
   @Override
@@ -54,6 +60,14 @@ abstract class ClientCommand implements Callable<Integer> {
         run(permacode);
       } catch (PermacodeException e) {
         noteFailure(e);
+        throw e;
+      } catch (StandardOutputException e) {
+        if (reportsAChange()) {
+          throw new PermacodeException(
+              PermacodeException.Kind.OUTCOME_UNKNOWN,
+              "The change is made, but it could not be reported. " + e.getMessage(),
+              e);
+        }
         throw e;
       }
     }

@@ -39,6 +39,11 @@ final class CreateCommand extends DictionaryCommand {
   }
 
   @Override
+  boolean reportsAChange() {
+    return true;
+  }
+
+  @Override
   void run(Permacode permacode) {
     DictionaryOptions options =
         new DictionaryOptions(

@@ -20,6 +20,11 @@ final class DrainCommand extends ClientCommand {
   record Report(Address draining) {}
 
   @Override
+  boolean reportsAChange() {
+    return true;
+  }
+
+  @Override
   void run(Permacode permacode) {
     Address address = Objects.requireNonNull(node);
     boolean isWorker =

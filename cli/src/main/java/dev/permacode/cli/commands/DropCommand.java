@@ -21,6 +21,11 @@ final class DropCommand extends DictionaryCommand {
   }
 
   @Override
+  boolean reportsAChange() {
+    return true;
+  }
+
+  @Override
   void run(Permacode permacode) {
     boolean dropped = cluster.firstAnswer(() -> permacode.drop(name));
     printer.print(

@@ -52,6 +52,11 @@ final class EraseCommand extends ColumnCommand {
   }
 
   @Override
+  boolean reportsAChange() {
+    return !dryRun;
+  }
+
+  @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
     EraseTask.Until until =
         dryRun ? EraseTask.Until.COUNTED : noWait ? EraseTask.Until.HIDDEN : EraseTask.Until.GONE;

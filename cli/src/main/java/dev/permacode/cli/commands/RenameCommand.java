@@ -12,6 +12,11 @@ final class RenameCommand extends DictionaryCommand {
   record Report(String dictionary, String formerName) {}
 
   @Override
+  boolean reportsAChange() {
+    return true;
+  }
+
+  @Override
   void run(Permacode permacode) {
     Report report =
         cluster.firstAnswer(

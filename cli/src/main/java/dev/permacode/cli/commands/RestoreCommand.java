@@ -84,6 +84,11 @@ final class RestoreCommand extends DictionaryCommand {
   }
 
   @Override
+  boolean reportsAChange() {
+    return true;
+  }
+
+  @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
     Backup backup = open();
     cluster.firstAnswer(permacode::list);

@@ -63,6 +63,11 @@ final class ResumeCommand extends ClientCommand {
   }
 
   @Override
+  boolean reportsAChange() {
+    return true;
+  }
+
+  @Override
   void run(Permacode permacode) {
     if (name != null && after != null) {
       String dictionary = name;

@@ -10,6 +10,11 @@ final class UpgradeCommand extends ClientCommand {
   record Report(int formatLevel) {}
 
   @Override
+  boolean reportsAChange() {
+    return true;
+  }
+
+  @Override
   void run(Permacode permacode) {
     int level = permacode.upgrade();
     printer.print(

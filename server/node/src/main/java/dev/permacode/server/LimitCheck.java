@@ -36,6 +36,8 @@ final class LimitCheck {
       case CatalogRequest.Create it -> limits.requireDictionary(it.spec().name());
       case CatalogRequest.BeginRestore it -> limits.requireDictionary(it.spec().name());
       case CatalogRequest.Resume it -> limits.requireDictionary(it.name());
+      // It counts only under this name, and a retry finds no dictionary to ask about.
+      case CatalogRequest.Drop it -> limits.requireDictionary(it.name());
       case CatalogRequest.Rename it -> {
         require(it.dictionary());
         limits.requireDictionary(it.name());

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Request;
+import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.security.Limits;
 import dev.permacode.core.strings.PackedCodes;
 import java.util.List;
@@ -33,6 +34,21 @@ class LimitCheckTest {
         new CatalogRequest.Describe("d1", 0, id),
         new CatalogRequest.Latest(id, false, 0, "d1"),
         new CatalogRequest.Withdraw(writer, CatalogRequest.Phase.READING, ""));
+  }
+
+  @Test
+  void aDropIsKnownByItsNameSinceItsRetryFindsNoDictionary() {
+    LimitCheck afterTheDrop =
+        new LimitCheck(
+            new Limits(List.of("d1"), false),
+            _ -> {
+              throw Topology.noSuchDictionary();
+            });
+    afterTheDrop.check(new CatalogRequest.Drop(1, "d1"));
+    assertThatThrownBy(() -> afterTheDrop.check(new CatalogRequest.Drop(1, "d2")))
+        .hasMessageContaining("only for these");
+    assertThatThrownBy(() -> afterTheDrop.check(new CatalogRequest.Drop(2, "")))
+        .hasMessageContaining("only for these");
   }
 
   @Test

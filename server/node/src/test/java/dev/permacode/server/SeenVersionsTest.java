@@ -145,7 +145,8 @@ class SeenVersionsTest {
                   new int[0],
                   new int[0],
                   false,
-                  false));
+                  false,
+                  0));
           return heeded.isDone();
         });
 

@@ -12,11 +12,13 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.SimWitness;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,6 +148,23 @@ class LeasesTest extends OperatedCluster {
     leader.process().resume();
 
     assertThat(scene.finish(read)).isCompletedExceptionally();
+  }
+
+  @Test
+  void aNodeThatDoesNotVoteGoesByNoEntryOfAnAbandonedHistory() {
+    OperatedCluster story = new OperatedCluster(new Scene(1, 4, 3, 16, 1 << 30, true)) {};
+    Strings people = Strings.of(IntStream.range(0, 200).mapToObj(row -> "id-" + row).toList());
+    Codes codes = story.call(it -> it.dictionary(IDS).load(people)).codes();
+    story.scene.world.runFor(A_WHILE);
+    List<Drive.Image> old = story.scene.copyDisks();
+    story.call(it -> it.drop(IDS));
+    story.cluster.hosts().forEach(Host::retire);
+    Scene.Client moved = story.startAt("m", old);
+    moved.call(it -> it.resume(IDS, 200));
+    story.cluster.hosts().subList(1, 3).forEach(Host::losePower);
+    story.scene.world.runFor(A_WHILE);
+
+    assertThat(moved.call(it -> it.dictionary(IDS).at(1).decode(codes)).nullCount()).isZero();
   }
 
   @ParameterizedTest

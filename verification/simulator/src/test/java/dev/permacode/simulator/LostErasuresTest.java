@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -200,6 +201,27 @@ class LostErasuresTest extends OperatedCluster {
     foundAnotherCluster();
     restoreBackupAs(IDS);
     assertOnlyAnnIsErased();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListThatOnlyTheWitnessEntryNamesIsGivenUpOnlyOnAnOperatorsWord(boolean inAnotherCluster) {
+    backUp(IDS);
+    List<Drive.Image> old = scene.copyDisks();
+    erase("ann");
+    cluster.hosts().forEach(Host::losePower);
+    lists().forEach(cluster.witness.files()::remove);
+    if (inAnotherCluster) {
+      foundAnotherCluster();
+      restoreBackupAs(IDS);
+    } else {
+      restore(old);
+    }
+
+    failure(Kind.UNAVAILABLE, LostErasuresTest::decodeAnn);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
+    assertThat(call(LostErasuresTest::decodeAnn).text(0)).isEqualTo("ann");
   }
 
   @Test

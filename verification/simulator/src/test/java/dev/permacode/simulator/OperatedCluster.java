@@ -87,14 +87,18 @@ abstract class OperatedCluster extends ScriptedCluster {
   /** Another cluster on the same witness, with a held restore of the backup. */
   Scene.Client startAStandby() {
     Scene.Client standby = startAt("m", Collections.nCopies(4, Drive.Image.EMPTY));
-    standby.call(
+    restoreInANewCluster(standby);
+    return standby;
+  }
+
+  void restoreInANewCluster(Scene.Client ofEmptySeeds) {
+    ofEmptySeeds.call(
         it -> {
           it.init(it.initUnlessKnown().orElseThrow());
           return true;
         });
     scene.world.runFor(A_WHILE);
-    standby.call(it -> restoreBackup(it, IDS));
-    return standby;
+    ofEmptySeeds.call(it -> restoreBackup(it, IDS));
   }
 
   boolean isOnAnyDisk(String value) {

@@ -36,13 +36,7 @@ class RivalsTest extends OperatedCluster {
     create("other");
     load(IDS, "apple");
     backUp(IDS);
-    standby.call(
-        it -> {
-          it.init(it.initUnlessKnown().orElseThrow());
-          return true;
-        });
-    scene.world.runFor(A_WHILE);
-    standby.call(it -> restoreBackup(it, IDS));
+    restoreInANewCluster(standby);
     assertThat(load(IDS, "banana")).isEqualTo(2);
   }
 

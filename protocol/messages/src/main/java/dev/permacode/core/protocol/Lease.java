@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param millis how long it holds, from before the node asked
  * @param renames how often the dictionary has been renamed
  * @param erasure the newest version that erased strings, or 0
- * @param erasureEra that version's
+ * @param erasureEra that version's, or 0 if it is not known
  * @param lists the erasure lists that the node must hide, unless its own history has them
  * @param whyNotDecode empty, unless it is only good for the name
  */

@@ -13,6 +13,7 @@ import dev.permacode.records.Command;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.ErasureList;
 import dev.permacode.records.StoredHead;
+import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.ErasedIds;
 import dev.permacode.server.legacy.DatedErasures;
@@ -23,7 +24,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -87,11 +90,14 @@ public final class ErasureKeeper {
     office.barrier();
     Optional<ListWatch.Look> look =
         watch.renewedIfOlder(RECENT, watch.last().isEmpty() ? LONG_PATIENCE : PATIENCE);
+    witness.awaitFirstRound();
     synchronized (catalog) {
       if (!catalog.has(dictionary)) {
         return Lease.OF_A_DROPPED_ONE;
       }
       DictionarySpec spec = specOf(dictionary);
+      ErasureFiles.Listing listing =
+          look.map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY);
       Duration holds = Lease.LONGEST;
       if (catalog.restoredRule(dictionary).isPresent()) {
         // Only the witness tells a standby of its original's erasures.
@@ -100,18 +106,24 @@ public final class ErasureKeeper {
                 .map(it -> Lease.LONGEST.minus(office.scheduler.since(it.startNanos())))
                 .orElse(Duration.ZERO);
       }
+      String whyNot = "";
+      if (!holds.isPositive()) {
+        whyNot =
+            "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
+      } else if (catalog.closure(dictionary).isPresent()
+          && lacksDated(spec, witness.otherHistories(false), listing)) {
+        whyNot =
+            "The dictionary has lost an erasure by an earlier release, which wrote no list, so any value may be an erased one. Put the newest folders back, or resume it with --erase-again and repeat the erasure.";
+      }
       long erasure = catalog.lastErasure(dictionary);
       return new Lease(
-          (holds.isPositive() ? holds : RECENT).toMillis(),
+          (whyNot.isEmpty() ? holds : RECENT).toMillis(),
           spec.formerNames().size(),
           false,
           erasure,
           catalog.lineage(dictionary).eraOf(erasure),
-          toArray(
-              lacked(spec, look.map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY))),
-          holds.isPositive()
-              ? ""
-              : "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.");
+          toArray(lacked(spec, listing)),
+          whyNot);
     }
   }
 
@@ -127,9 +139,20 @@ public final class ErasureKeeper {
     Set<Long> lists = listing.lists(spec.origin());
     synchronized (catalog) {
       lists.addAll(catalog.lackedLists(spec.id()));
+      if (catalog.closure(spec.id()).isPresent()) {
+        lists.addAll(lastListsOf(spec, witness.otherHistories(false)));
+      }
       lists.removeAll(catalog.erasureLists(spec.id()));
     }
     return lists;
+  }
+
+  /** The witness's entries name these, even if it has lost the lists themselves. */
+  private static Set<Long> lastListsOf(DictionarySpec spec, List<Reached> histories) {
+    return histories.stream()
+        .filter(it -> it.origin() == spec.origin() && it.lastList() != 0)
+        .map(Reached::lastList)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /**
@@ -252,23 +275,36 @@ public final class ErasureKeeper {
         .listing();
   }
 
-  /** As in {@link DatedErasures#newestUnlisted}. */
-  long newestUnlisted(DictionarySpec spec, boolean isFreshRestore) {
-    return newestUnlisted(spec, isFreshRestore, listForARequest());
+  /** For a backup that is about to be restored, as in {@link DatedErasures#newestUnlisted}. */
+  long newestUnlisted(DictionarySpec spec) {
+    return DatedErasures.newestUnlisted(
+        spec, catalog, witness.otherHistories(true), listForARequest().marks(spec.origin()));
   }
 
-  private long newestUnlisted(
-      DictionarySpec spec, boolean isFreshRestore, ErasureFiles.Listing listing) {
-    return DatedErasures.newestUnlisted(
-        spec, catalog, witness.otherHistories(isFreshRestore), listing.marks(spec.origin()));
+  private boolean lacksDated(
+      DictionarySpec spec, List<Reached> others, ErasureFiles.Listing listing) {
+    return DatedErasures.newestUnlisted(spec, catalog, others, listing.marks(spec.origin()))
+        > catalog.alteredRule(spec.id()).erasedMillis();
+  }
+
+  /** Before a restore serves reads: notes the last list of each other copy. */
+  void noteListsOfOtherCopies(long dictionary) {
+    Set<Long> lists = lastListsOf(specOf(dictionary), witness.otherHistories(true));
+    if (!catalog.lackedLists(dictionary).containsAll(lists)) {
+      office.propose(new Command.NoteLists(dictionary, toArray(lists), new long[0]));
+    }
   }
 
   /** Whether it is known to lack an erasure that no list in the witness can bring back. */
   boolean lacksUnlisted(DictionarySpec spec, boolean isFreshRestore) {
     ErasureFiles.Listing listing = listForARequest();
-    return !listing.lists(spec.origin()).containsAll(catalog.lackedLists(spec.id()))
-        || newestUnlisted(spec, isFreshRestore, listing)
-            > catalog.alteredRule(spec.id()).erasedMillis();
+    List<Reached> others = witness.otherHistories(isFreshRestore);
+    Set<Long> lacked = lacked(spec, listing);
+    if (isFreshRestore) {
+      lacked.addAll(lastListsOf(spec, others));
+      lacked.removeAll(catalog.erasureLists(spec.id()));
+    }
+    return !listing.lists(spec.origin()).containsAll(lacked) || lacksDated(spec, others, listing);
   }
 
   /** After a resume: returns once its lists are settled, as far as they can be while it is held. */

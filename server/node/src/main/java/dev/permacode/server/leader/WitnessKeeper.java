@@ -244,6 +244,11 @@ final class WitnessKeeper {
     return records.isPresent();
   }
 
+  /** Waits a moment for this leader's first try, which may show that the catalog is an old one. */
+  void awaitFirstRound() {
+    await(() -> last.request() > 0);
+  }
+
   /** Returns once the dictionary is stopped, or is known to lack nothing that the witness has. */
   void requireVouchedFor(long dictionary) {
     require(() -> !catalog.has(dictionary) || has(dictionary, 0) || isStopped(dictionary));

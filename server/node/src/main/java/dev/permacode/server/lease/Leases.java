@@ -96,13 +96,13 @@ public final class Leases {
     return spec.name();
   }
 
-  /** Waits a moment for one if need be. */
-  public Lease toDecode(long dictionary) {
+  /** Waits a moment for one if need be. An audit may see hidden strings, and so needs no lists. */
+  public Lease toDecode(long dictionary, boolean isForAudit) {
     scheduler.await(whenHeld(dictionary), PATIENCE);
     Lease lease = held(dictionary).orElseThrow(this::none);
     if (lease.isDropped()) {
       throw Topology.noSuchDictionary();
-    } else if (!lease.whyNotDecode().isEmpty()) {
+    } else if (!isForAudit && !lease.whyNotDecode().isEmpty()) {
       throw PermacodeException.unavailable(lease.whyNotDecode());
     }
     return lease;
@@ -279,7 +279,7 @@ public final class Leases {
         read.millis(),
         Math.max(read.renames(), told.renames()),
         read.isDropped() || told.isDropped(),
-        0,
+        read.erasure(),
         0,
         LongStream.concat(Arrays.stream(read.lists()), Arrays.stream(told.lists()))
             .distinct()

@@ -84,7 +84,7 @@ final class Erasures {
       } catch (PermacodeException e) {
         e.rethrowUnless(Kind.NOT_FOUND);
         throw PermacodeException.unavailable(
-            "The catalog has just lost the erasure of version " + lease.erasure() + ".");
+            "The catalog has lost the erasure of version " + lease.erasure() + ".");
       }
     }
     long version = heardOf.get();

@@ -23,9 +23,7 @@ public final class Tidings {
     this.erasures = erasures;
   }
 
-  /**
-   * Only voters know the name that their cluster has there. Others give 0, and go by all entries.
-   */
+  /** A node that has yet to learn its cluster's name there gives 0, and goes by all entries. */
   public static Tidings read(WitnessFiles files, ErasureFiles erasures, long cluster) {
     ErasureFiles.Listing lists = erasures.list();
     WitnessFiles.Contents all = files.read(cluster, 0);
@@ -49,12 +47,19 @@ public final class Tidings {
     }
     Set<Long> lists = erasures.lists(own.getFirst().origin());
     own.stream().map(Reached::lastList).filter(id -> id != 0).forEach(lists::add);
+    // Format 5 wrote no list, so the node must have that very version.
+    long datedErasure =
+        own.stream()
+            .filter(it -> it.lastList() == 0)
+            .mapToLong(Reached::lastErasure)
+            .max()
+            .orElse(0);
     return Optional.of(
         new Lease(
             Lease.LONGEST.toMillis(),
             own.stream().mapToInt(Reached::renames).max().orElseThrow(),
             own.stream().anyMatch(Reached::isDropped),
-            0,
+            datedErasure,
             0,
             lists.stream().mapToLong(id -> id).toArray(),
             ""));

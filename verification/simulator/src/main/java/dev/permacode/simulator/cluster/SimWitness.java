@@ -46,6 +46,7 @@ public final class SimWitness {
   private final Set<String> unreadable = new TreeSet<>();
   private final List<WitnessEntry> forgotten = new ArrayList<>();
   private boolean cutsOffWriters;
+  private boolean keepsLists;
   private int writes;
   private Duration delay = Duration.ZERO;
 
@@ -70,6 +71,14 @@ public final class SimWitness {
   /** From now on a write lands, but fails, and so does every later call from that machine. */
   public void cutOffWriters() {
     cutsOffWriters = true;
+  }
+
+  /**
+   * From now on it keeps the lists of erasures when it is emptied. A dropped dictionary's are
+   * nowhere else.
+   */
+  public void keepLists() {
+    keepsLists = true;
   }
 
   /** Adds this to each way of every call. */
@@ -134,7 +143,7 @@ public final class SimWitness {
           long term = emptiedInTerm.getAsLong();
           if (term != 0 && lastEmptied.getAndSet(term) != term) {
             entries().forEach(forgotten::add);
-            files.clear();
+            files.keySet().removeIf(name -> !keepsLists || !name.startsWith("erasures/"));
           }
         };
     return new View(process, "", emptyIfDue);

@@ -12,6 +12,7 @@ final class LifetimeJob extends OperatorJob {
 
   LifetimeJob(Workload workload, Lifetime lifetime, boolean isOperator) {
     super(workload);
+    cluster.witness.keepLists();
     this.lifetime = lifetime;
     this.isOperator = isOperator;
   }

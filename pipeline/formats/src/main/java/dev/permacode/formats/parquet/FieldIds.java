@@ -28,15 +28,23 @@ final class FieldIds {
   /**
    * By the new columns' names. A file with no ids gets none: beside a column that has one, readers
    * would pass over all the others.
+   *
+   * @param keepsColumns whether the file's own columns are written too, so that their ids are taken
    */
-  static Map<String, Integer> forNew(List<String> names, List<SchemaElement> schema) {
+  static Map<String, Integer> forNew(
+      List<String> names, List<SchemaElement> schema, boolean keepsColumns) {
     Map<Integer, String> taken = new HashMap<>();
     schema.stream()
         .skip(1)
         .filter(SchemaElement::isSetField_id)
         .forEach(element -> taken.put(element.field_id, element.name));
     Map<String, Integer> ids = new HashMap<>();
-    for (String name : taken.isEmpty() ? List.<String>of() : names) {
+    if (taken.isEmpty()) {
+      return ids;
+    } else if (!keepsColumns) {
+      taken.clear();
+    }
+    for (String name : names) {
       int id = of(name);
       String owner = taken.put(id, name);
       if (owner != null) {

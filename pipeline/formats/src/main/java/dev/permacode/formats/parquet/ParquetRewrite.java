@@ -50,23 +50,32 @@ final class ParquetRewrite implements Rewrite {
   }
 
   private Kept keptOf(Footer footer) {
-    Map<String, Integer> newFieldIds = Map.of();
-    if (layout != Layout.NEW_COLUMN_ONLY) {
+    boolean copies = layout != Layout.NEW_COLUMN_ONLY;
+    if (copies) {
       Columns.checkAbsent(source, footer.names(), newNames());
-      try (RangeReader file = new RangeReader(source)) {
-        // Before the removal, as no new column may take the id of one that is left out.
-        newFieldIds = FieldIds.forNew(newNames(), Objects.requireNonNull(footer.metadata().schema));
-        ChunkLengths.mend(footer, file);
-        if (layout == Layout.WITHOUT_ORIGINALS) {
-          originals.forEach(column -> ColumnRemoval.remove(footer, column));
-        }
-        // Fails if a column's type is newer than the library, which then can't write it.
-        Thrift.write(footer.metadata());
-      } catch (BadData e) {
-        throw source.invalid(e.problem());
-      }
     }
-    return new Kept(footer.metadata(), newFieldIds);
+    try {
+      // Before the removal, as no new column may take the id of one that is left out.
+      Map<String, Integer> newFieldIds =
+          FieldIds.forNew(newNames(), Objects.requireNonNull(footer.metadata().schema), copies);
+      if (copies) {
+        prepareToCopy(footer);
+      }
+      return new Kept(footer.metadata(), newFieldIds);
+    } catch (BadData e) {
+      throw source.invalid(e.problem());
+    }
+  }
+
+  private void prepareToCopy(Footer footer) {
+    try (RangeReader file = new RangeReader(source)) {
+      ChunkLengths.mend(footer, file);
+    }
+    if (layout == Layout.WITHOUT_ORIGINALS) {
+      originals.forEach(column -> ColumnRemoval.remove(footer, column));
+    }
+    // Fails if a column's type is newer than the library, which then can't write it.
+    Thrift.write(footer.metadata());
   }
 
   @Override
@@ -89,7 +98,7 @@ final class ParquetRewrite implements Rewrite {
     TableWriter table =
         copies
             ? new TableWriter(to.out(), kept.metadata, kept.newFieldIds)
-            : new TableWriter(to.out());
+            : new TableWriter(to.out(), kept.newFieldIds);
     List<TableWriter.Column> added =
         newNames().stream().map(name -> table.addColumn(name, kind)).toList();
     List<List<RowGroup>> sections = Section.groupsOf(kept.metadata);

@@ -13,6 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The schema that Spark keeps in a footer, which alone gives its columns their metadata. */
 final class SparkSchema {
   static final String KEY = "org.apache.spark.sql.parquet.row.metadata";
+  private static final String INTERVAL = "interval ";
 
   private final ObjectNode struct;
 
@@ -36,6 +37,30 @@ final class SparkSchema {
         .filter(field -> isNamed(field, column))
         .findFirst()
         .map(field -> (ObjectNode) field.path("metadata"));
+  }
+
+  /**
+   * The type of that column or field, if it is an interval, which Spark stores as a bare integer.
+   */
+  static @Nullable String intervalOf(@Nullable String text, String name) {
+    SparkSchema schema = text != null && text.contains(INTERVAL) ? parse(text) : null;
+    return schema == null ? null : intervalIn(schema.struct, name);
+  }
+
+  private static @Nullable String intervalIn(JsonNode struct, String name) {
+    for (JsonNode field : struct.path("fields")) {
+      JsonNode type = field.path("type");
+      String prefix = field.path("name").asString("") + ".";
+      if (isNamed(field, name)) {
+        return type.isString() && type.asString().startsWith(INTERVAL) ? type.asString() : null;
+      }
+      String nested =
+          name.startsWith(prefix) ? intervalIn(type, name.substring(prefix.length())) : null;
+      if (nested != null) {
+        return nested;
+      }
+    }
+    return null;
   }
 
   /** Takes a column that was written here. A schema may still name one that a tool has dropped. */

@@ -43,12 +43,17 @@ final class TableWriter {
 
   /** Starts a table that has no columns yet. */
   TableWriter(OutputStream out) throws IOException {
+    this(out, Map.of());
+  }
+
+  /** The same, with field ids for its columns, by name. */
+  TableWriter(OutputStream out, Map<String, Integer> newFieldIds) throws IOException {
     this(
         out,
         new FileMetaData(1, List.of(new SchemaElement("schema").setNum_children(0)), 0, List.of())
             .setColumn_orders(List.of())
             .setCreated_by(CREATED_BY),
-        Map.of());
+        newFieldIds);
   }
 
   /**

@@ -13,6 +13,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -73,13 +74,17 @@ record ValueText(ValueType type, int scale, boolean ids, @Nullable String refusa
         type == ValueType.BYTES
             && element.type == Type.FIXED_LEN_BYTE_ARRAY
             && element.type_length == WIDE_INTEGER_BYTES;
-    String arrow =
+    Map<String, String> stored =
         mayBeWide || type.isInteger()
-            ? StoredSchemas.asMap(footer.metadata().key_value_metadata).get(ArrowSchema.KEY)
-            : null;
+            ? StoredSchemas.asMap(footer.metadata().key_value_metadata)
+            : Map.of();
+    String arrow = stored.get(ArrowSchema.KEY);
     ArrowSchema.Meaning meaning =
         arrow == null ? ArrowSchema.Meaning.NONE : ArrowSchema.meaningOf(arrow, column.name());
-    String other = meaning.otherMeaning();
+    String other =
+        meaning.otherMeaning() != null
+            ? meaning.otherMeaning()
+            : SparkSchema.intervalOf(stored.get(SparkSchema.KEY), column.name());
     if (type.isInteger() && other != null) {
       throw new BadData(
           "the column %s has the type %s, which its stored numbers only stand for. Write it again as strings or integers."

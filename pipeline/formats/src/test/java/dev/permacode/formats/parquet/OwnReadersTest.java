@@ -98,13 +98,17 @@ final class OwnReadersTest {
   }
 
   private Path withCodes(Path in, String... names) throws IOException {
+    return withCodes(in, Input.Layout.WHOLE_TABLE, names);
+  }
+
+  private Path withCodes(Path in, Input.Layout layout, String... names) throws IOException {
     Path out = Files.createTempFile(folder, "out", ".parquet");
     Source source = new Source(in);
     List<Input> columns = Stream.of(names).map(name -> Formats.open(source, name)).toList();
     try (OutputStream stream = Files.newOutputStream(out)) {
       columns
           .getFirst()
-          .rewrite(columns, NewColumn.CODE, Input.Layout.WHOLE_TABLE)
+          .rewrite(columns, NewColumn.CODE, layout)
           .writeCodes(
               new Destination(stream), (column, section) -> columns.get(column).readCodes(section));
     }
@@ -128,11 +132,31 @@ final class OwnReadersTest {
     duck(file, "COPY (SELECT 1 AS A, 2 AS b, 3 AS added) TO $ (FIELD_IDS 'auto')");
     assertThat(codesIds(withCodes(file, "b", "a"))).isEqualTo(ids);
     assertThat(codesIds(withCodes(withCodes(file, "b"), "a"))).isEqualTo(ids);
+    assertThat(codesIds(withCodes(file, Input.Layout.NEW_COLUMN_ONLY, "a", "b"))).isEqualTo(ids);
 
     duck(
         file,
         "COPY (SELECT 1 AS a, 2 AS b) TO $ (FIELD_IDS {a: 1, b: %s})".formatted(ids.getFirst()));
     assertThatThrownBy(() -> withCodes(file, "a")).hasMessageContaining("field id");
+    assertThat(codesIds(withCodes(file, Input.Layout.NEW_COLUMN_ONLY, "a", "b"))).isEqualTo(ids);
+  }
+
+  @Test
+  void sparksIntervalsAreNotReadAsTheirStoredNumbers() throws Exception {
+    String schema =
+        """
+        {"type":"struct","fields":[{"name":"n","type":"long","metadata":{}},
+         {"name":"wait","type":"interval day to second","metadata":{}},
+         {"name":"plan","metadata":{},"type":{"type":"struct","fields":[
+          {"name":"term","type":"interval year to month","metadata":{}}]}}]}""";
+    duck(
+        file,
+        "COPY (SELECT 1::BIGINT AS n, 2::BIGINT AS wait, {'term': 3} AS plan) TO $ (KV_METADATA {'%s': '%s'})"
+            .formatted(SparkSchema.KEY, schema));
+    for (String name : List.of("wait", "plan.term")) {
+      assertThatThrownBy(() -> readValues(file, name), name).hasMessageContaining("\"interval ");
+    }
+    assertThat(readValues(file, "n")).containsExactly("1");
   }
 
   private static String hexOf(Path path) throws IOException {

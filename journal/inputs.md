@@ -38,13 +38,30 @@ only if it has a file that the pattern could match, or one that shows no partiti
 
 `Globs`, the guess at a shell's pattern, is as it was, less its guess at tables.
 
+### Six faults in the first version
+
+A tester (a model) found that "as if it were named" was a second set of checks, which knew less than the first. Five faults gave short counts.
+
+| Where patterns went their own way | Now |
+|---|---|
+| Only matches were searched, so a failed job's empty folder was never judged | A folder with nothing to choose from goes through `Search` and the readers' own check of codes. |
+| A lost partition was one whose folder had gone, where a named output asks for its log | Both call `Outputs.checkFoldersBelow`. |
+| A staging folder above partitions passed unless it showed a matching file | It gets the named folder's check unless it shows other partitions. Each job must show its own. Jobs above are asked about at every folder, so a link in mid-pattern is covered. |
+| A wildcard never matched a dot, as in a shell | It does, and `--hidden` alone decides. |
+| A link that leads nowhere was no folder, so it was passed over | It is a match, and fails as a PATH does. |
+| With `--own-files`, the command expanded a pattern above the roots on its own disks | Workers expand every pattern, and refuse one that starts above a root, as they would that folder. |
+| A note had only the pattern's digest, which no folder leads to | It has the digest of the pattern's first folder too. That alone would let a narrower pattern pass as a retry. |
+
+Two options were rejected without a trial. Searching every folder with no match would list a year of bitmaps for `'bits/*/7.roaring'`, and would wait for the next hour's job.
+Matching a pattern against the workers' roots fails where a root is reached by a link, since only real names are listed.
+
 ## Columns
 
 | Case | Choice |
 |---|---|
 | A `uint16` stored with its sign extended | Read at its width, as pyarrow does. pyarrow drops any high bits; we refuse those that are neither zeros nor the sign, since that would merge ids. |
 | A `VARIANT` | Refused. Reading it means decoding the variant's own format for the rows that were not shredded. Its shape tells too, for writers that give it no logical type. |
-| A pandas period, or a duration | Refused. So is any Arrow extension on integers. |
+| A pandas period, a duration, or Spark's interval | Refused. So is any Arrow extension on integers. |
 | `campaign=NULL` | Left as text, since Spark writes the string so. A load refuses it among the other null markers. |
 | An encoding that the library doesn't know | `LosslessProtocol` shows the library a stand-in, and writes the original back. Dropping it from the list is simpler, but readers use that list to decide that a chunk is all in its dictionary. |
 
@@ -57,7 +74,7 @@ only if it has a file that the pattern could match, or one that shows no partiti
 | 1,000,000 plus the source column's id | A partition's column has none. |
 | **A checksum of the name, from 2^30** (chosen) | It needs nothing but the name. Two names agree once in 537 million, and that is refused. Protocol Buffers' field numbers, which become ids, end below 2^29. |
 
-A file with no ids still gets none.
+A file with no ids still gets none. With `--codes-only` the input decides too, so that a table's files agree whatever their layout.
 
 ## Cost
 

@@ -65,6 +65,27 @@ final class OwnFilesTest extends Workbench {
   }
 
   @Test
+  void aPatternAboveTheRootsIsRefusedSinceEachMachineHasOtherDisks() throws Exception {
+    write("data/disk1/in/a.txt", "ann\n");
+    write("data/disk2/in/b.txt", "bob\n");
+    workers.start(1, "--root", "data/disk1");
+    workers.start(1, "--root", "data/disk2");
+    run("load", "data/disk*/in", OWN).failed(1, "a PATH in each root");
+    assertThat(run("load", "data/disk1/i*", "data/disk2/i*", OWN).json().get("rows").asLong())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void theRetryOfAPatternMayNameTheFolderAboveButNoOtherPattern() throws Exception {
+    write("ev/hour=7/a.txt", "ann\n");
+    write("ev/hour=8/a.txt", "bob\n");
+    run("load", "ev/hour=*", "--out", "coded").failed(1, "give a folder above both");
+    run("load", "ev/hour=7*", "--out", "coded").failed(1, "other PATHs");
+    run("load", "ev", "--out", "coded").succeeded();
+    assertThat(recordsIn("coded", "open")).isEmpty();
+  }
+
+  @Test
   void theCommandsUmaskAndOptionsReachTheWorkers() throws Exception {
     write("lake/in/a.txt", "ann\nbob\n");
     workers.start(1, "--root", "lake");

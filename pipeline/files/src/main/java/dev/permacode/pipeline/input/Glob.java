@@ -33,6 +33,10 @@ public final class Glob {
       return rest.size() == 1;
     }
 
+    boolean isByPartition() {
+      return rest.stream().anyMatch(NamePattern::isOfPartitions);
+    }
+
     boolean isAnOutput() {
       return signs.keySet().stream().anyMatch(OutputFolder::isBookkeeping);
     }
@@ -58,7 +62,7 @@ public final class Glob {
   static @Nullable Glob expand(Location path, Hidden hidden) throws IOException {
     List<String> names = new ArrayList<>();
     Location top = path;
-    while (NamePattern.hasWildcard(top.toString()) && top.status() == null) {
+    while (isBelowTheTop(top)) {
       names.addFirst(top.name());
       top = Objects.requireNonNull(top.parent());
     }
@@ -68,6 +72,21 @@ public final class Glob {
     Glob glob = new Glob(path, hidden);
     glob.lookIn(top, names.stream().map(NamePattern::of).toList());
     return glob;
+  }
+
+  /** The first folder that a pattern looks in, or null if the path is no pattern. */
+  public static @Nullable Location topOf(Location path) throws IOException {
+    boolean isPattern = false;
+    Location top = path;
+    while (isBelowTheTop(top)) {
+      isPattern |= NamePattern.hasWildcard(top.name());
+      top = Objects.requireNonNull(top.parent());
+    }
+    return isPattern ? top : null;
+  }
+
+  private static boolean isBelowTheTop(Location path) throws IOException {
+    return NamePattern.hasWildcard(path.toString()) && path.status() == null;
   }
 
   public Location pattern() {
@@ -90,7 +109,8 @@ public final class Glob {
       Location.Status status = entry.getValue();
       if (next.admits(name) && !isPassedOver(name, status, rest, isAnOutput)) {
         FileNames.checkDecoded(folder, name);
-        if (below.isEmpty()) {
+        // A link that leads nowhere may be a folder's. As a match, it is refused as a PATH is.
+        if (below.isEmpty() || status.kind() == Location.Kind.OTHER) {
           matches.put(folder.resolve(name), status);
         } else if (status.kind() == Location.Kind.FOLDER) {
           lookIn(folder.resolve(name), below);
@@ -101,13 +121,32 @@ public final class Glob {
     folders.add(new Folder(folder, rest, entries, matches.size() > matchesBefore));
   }
 
+  /**
+   * The folders below the first in which there is nothing for the pattern to choose from. They are
+   * {@linkplain Search searched} as PATHs are.
+   */
+  List<Location> bareFolders() throws IOException {
+    List<Location> bare = new ArrayList<>();
+    for (Folder folder : folders.subList(0, folders.size() - 1)) {
+      boolean mayChooseStaged =
+          folder.isByPartition()
+              && folder.signs.keySet().stream().anyMatch(FileNames::isUnfinished);
+      if (!folder.hasMatch
+          && !mayChooseStaged
+          && folder.location.names().stream().noneMatch(FileNames::isPlain)) {
+        bare.add(folder.location);
+      }
+    }
+    return bare;
+  }
+
   private static boolean isSign(String name) {
     return TableSigns.mayBeOne(name)
         || FileNames.isUnfinished(name)
         || (FileNames.isHidden(name) && !name.endsWith(".crc"));
   }
 
-  /** A wildcard takes no more than a search of the folder would. */
+  /** A wildcard takes just what a search of the folder would. */
   private boolean isPassedOver(
       String name, Location.Status status, List<NamePattern> rest, boolean isAnOutput) {
     NamePattern next = rest.getFirst();
@@ -115,11 +154,12 @@ public final class Glob {
       return false;
     } else if (OutputFolder.isBookkeeping(name)) {
       // As a PATH, a manifest stands for all of its files.
-      return rest.size() > 1;
+      return rest.size() > 1 || (name.startsWith(".") && !next.spellsOut(name));
     }
+    boolean isEmpty = status.kind() != Location.Kind.FOLDER && status.sizeBytes() == 0;
     return FileNames.isUnfinished(name)
         || FileNames.isLeftover(name, status)
-        || (hidden == Hidden.SKIP && isStrayHidden(name, status, next, isAnOutput));
+        || ((hidden != Hidden.READ || isEmpty) && isStrayHidden(name, status, next, isAnOutput));
   }
 
   /**

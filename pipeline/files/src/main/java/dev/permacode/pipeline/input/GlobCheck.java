@@ -7,18 +7,16 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges each folder that a pattern looks in as if it were named, whether or not it has a match.
  * There is one exception, so that the next hour's job doesn't stop this one's: a job is not waited
  * for if it shows that it writes only partitions which the pattern leaves out. {@link Outputs}
- * judges the runs and files of the command's own outputs.
+ * judges the runs and files of the command's own outputs, and {@link Search} the bare folders.
  */
 final class GlobCheck {
   private final Selection selection;
@@ -48,62 +46,73 @@ final class GlobCheck {
   }
 
   void check(Glob glob) throws IOException {
-    Set<Location> seen = foldersSeenBy(glob);
     for (Glob.Folder folder : glob.folders.reversed()) {
       Location real = folder.location().real();
       tables.refuseFolder(folder.location(), real, folder.signs().keySet());
       if (!selection.allowIncomplete()) {
-        checkJobs(folder, real);
+        checkJobsIn(folder, real);
+        checkJobsAbove(folder, real);
         if (folder.isAnOutput()) {
           checkNoneRenamed(folder);
-          checkNoneGone(folder, seen);
         }
       }
       if (selection.hidden() == Hidden.REFUSE) {
         checkNoneHidden(folder);
       }
     }
-    if (!selection.allowIncomplete()) {
-      checkNoneStagedAbove(glob.folders.getLast());
-    }
   }
 
-  private void checkJobs(Glob.Folder folder, Location real) throws IOException {
+  private void checkJobsIn(Glob.Folder folder, Location real) throws IOException {
     Location place = folder.location();
-    boolean byPartition = folder.rest().stream().anyMatch(NamePattern::isOfPartitions);
-    boolean hasSuccess = folder.signs().containsKey(Staging.SUCCESS);
+    Map<String, Location.Status> signs = new TreeMap<>(folder.signs());
     for (var entry : folder.signs().entrySet()) {
       String name = entry.getKey();
       if (!FileNames.isUnfinished(name)) {
         continue;
       }
-      if (!byPartition
-          || entry.getValue().kind() != Location.Kind.FOLDER
-          || !FileNames.isHidden(name)) {
-        Staging.checkAbandoned(place.resolve(name), entry.getValue(), hasSuccess);
-        continue;
-      }
-      for (Staging.Staged staged : staging.filesIn(real, place)) {
-        refuseIf(NamePattern.agree(folder.rest(), staged.partition()), staged.file());
-      }
-      // Each match is held against the job, through its own partition.
-      if (name.equals(Staging.HADOOPS) && !folder.hasMatch() && !hasSuccess) {
-        refuseIf(!Search.isPhantom(place.resolve(name)), place.resolve(name));
+      if (writesElsewhere(name, folder, real)) {
+        signs.remove(name);
+      } else {
+        Staging.checkAbandoned(
+            place.resolve(name), entry.getValue(), signs.containsKey(Staging.SUCCESS));
       }
     }
-    if (!byPartition) {
-      Staging.checkNoJobSince(place, folder.signs(), () -> foundBelow(place));
-    }
-    if (!byPartition && folder.isLast()) {
-      Location sign = staging.signAbove(real, found.getOrDefault(place, List.of()));
-      if (sign != null) {
-        throw Staging.arriving(sign);
-      }
-    }
+    Staging.checkNoJobSince(place, signs, () -> foundBelow(place));
   }
 
-  private static void refuseIf(boolean isArriving, Location sign) {
-    if (isArriving) {
+  /** Whether that staging folder has files, and none in a partition that the pattern admits. */
+  private boolean writesElsewhere(String name, Glob.Folder folder, Location real)
+      throws IOException {
+    // Hadoop commits task by task, so it takes a match's own check or a _SUCCESS to rule it out.
+    if (!folder.isByPartition()
+        || (name.equals(Staging.HADOOPS)
+            && !folder.hasMatch()
+            && !folder.signs().containsKey(Staging.SUCCESS))) {
+      return false;
+    }
+    List<Staging.Staged> staged =
+        staging.filesIn(real, folder.location()).stream()
+            .filter(it -> real.resolve(name).nameOf(it.file()).isPresent())
+            .toList();
+    for (Staging.Staged file : staged) {
+      if (NamePattern.agree(folder.rest(), file.partition())) {
+        throw Staging.arriving(file.file());
+      }
+    }
+    return !staged.isEmpty();
+  }
+
+  /** Where the pattern chooses partitions and finds some, their own files are what is judged. */
+  private void checkJobsAbove(Glob.Folder folder, Location real) throws IOException {
+    Location sign = staging.stagedAbove(real, folder.rest());
+    if (sign == null && (!folder.hasMatch() || (folder.isLast() && !folder.isByPartition()))) {
+      sign =
+          staging.signAbove(
+              real,
+              folder.isByPartition() ? folder.rest() : List.of(),
+              found.getOrDefault(folder.location(), List.of()));
+    }
+    if (sign != null) {
       throw Staging.arriving(sign);
     }
   }
@@ -113,20 +122,6 @@ final class GlobCheck {
         .filter(each -> each.getKey().equals(folder) || folder.nameOf(each.getKey()).isPresent())
         .flatMap(each -> each.getValue().stream())
         .toList();
-  }
-
-  /** A pattern that starts in a partition may match what is staged in the table above. */
-  private void checkNoneStagedAbove(Glob.Folder first) throws IOException {
-    List<NamePattern> rest = new ArrayList<>(first.rest());
-    for (Location table = first.location().real(); table.name().contains("="); ) {
-      rest.addFirst(NamePattern.literal(table.name()));
-      table = Objects.requireNonNull(table.parent());
-      for (Staging.Staged staged : staging.filesIn(table, first.location())) {
-        refuseIf(
-            !staged.partition().isEmpty() && NamePattern.agree(rest, staged.partition()),
-            staged.file());
-      }
-    }
   }
 
   private void checkNoneRenamed(Glob.Folder folder) throws IOException {
@@ -141,36 +136,24 @@ final class GlobCheck {
     }
   }
 
-  /** Refuses an output that has lost a whole folder which the pattern would have matched. */
-  private static void checkNoneGone(Glob.Folder folder, Set<Location> seen) throws IOException {
-    if (folder.isLast() && FileNames.hasKnownEnding(folder.rest().getFirst().text())) {
-      return;
-    }
-    OutputFolder output = new OutputFolder(folder.location());
-    Set<String> written = new HashSet<>();
-    for (String name : output.manifestFiles()) {
-      try {
-        if (output.read(name).place() instanceof Manifest.Revised place) {
-          written.addAll(place.folders());
+  /** Refuses an output that has lost a folder which the pattern would have looked in. */
+  static void checkNoneGone(Glob glob, Outputs outputs) throws IOException {
+    for (Glob.Folder folder : glob.folders) {
+      if (!folder.isAnOutput()
+          || (folder.isLast() && FileNames.hasKnownEnding(folder.rest().getFirst().text()))) {
+        continue;
+      }
+      OutputFolder output = new OutputFolder(folder.location());
+      List<Manifest> manifests = new ArrayList<>();
+      for (String name : output.manifestFiles()) {
+        try {
+          manifests.add(output.read(name));
+        } catch (NoSuchFileException _) {
+          // A run is replacing it, and has left notes in the folders that it changes.
         }
-      } catch (NoSuchFileException _) {
-        // A run is replacing it, and has left notes in the folders that it changes.
       }
+      outputs.checkFoldersBelow(folder.location(), manifests, folder.rest());
     }
-    written.removeIf(path -> !NamePattern.agree(folder.rest(), path));
-    for (String withSlash : written) {
-      String name = withSlash.substring(0, withSlash.length() - 1);
-      Location below = folder.location().resolve(name);
-      if (!seen.contains(below) && !below.isFolder()) {
-        throw Outputs.missing(folder.location(), name);
-      }
-    }
-  }
-
-  private static Set<Location> foldersSeenBy(Glob glob) {
-    Set<Location> seen = new HashSet<>(glob.matches.keySet());
-    glob.folders.forEach(folder -> seen.add(folder.location()));
-    return seen;
   }
 
   private static void checkNoneHidden(Glob.Folder folder) throws IOException {

@@ -59,7 +59,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
       }
     }
     if (selection.globs().stream().anyMatch(glob -> empty.contains(glob.pattern()))) {
-      checkPatterns(selection);
+      checkPatterns(selection, false);
       Selection again = selection.expanded();
       if (!again.paths().equals(selection.paths())) {
         return ofValuesOrNone(again, reader);
@@ -72,8 +72,8 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   }
 
   /** Judges the folders that its patterns look in, for a caller who passes on only the matches. */
-  public static void checkPatterns(Selection selection) throws IOException {
-    new Look(selection, List.of(), false).judge(Part.WHOLE);
+  static void checkPatterns(Selection selection, boolean codes) throws IOException {
+    new Look(selection, List.of(), codes).judge(Part.WHOLE);
   }
 
   /** There may be none, as a finished output may have no files. */
@@ -115,13 +115,8 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     Inputs inputs = new Inputs(selection, new ArrayList<>(), new HashSet<>());
     for (Search search : searches) {
       List<InputFile> found = inputs.filesOf(search, outputs, overrules);
-      boolean empty =
-          found.isEmpty() && !search.folders.isEmpty() && !outputs.hasManifestIn(search);
-      if (codes && empty && !selection.allowIncomplete()) {
-        throw Outputs.incomplete(search.path, "there are no input files in it, and no manifest");
-      }
       if (codes && !selection.allowIncomplete()) {
-        outputs.checkNoneAborted(search);
+        outputs.checkNoneAborted(search, !found.isEmpty());
       }
       if (found.isEmpty() && outputs.hasVanished(search.path)) {
         // It counts as a folder with no files does, so that its count is 0.

@@ -4,6 +4,7 @@ import dev.permacode.core.TableSigns;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,11 +12,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One picture of a selection's files and records. It counts only if it {@link #stillHolds}. */
 final class Look {
+  private static final Location.Status A_FOLDER =
+      new Location.Status(Location.Kind.FOLDER, 0, Instant.EPOCH);
+
   final List<Search> searches = new ArrayList<>();
   final Outputs outputs;
+
+  /** Of the {@linkplain Glob#bareFolders bare folders}, which are judged but not read. */
+  private final List<Search> bare = new ArrayList<>();
+
+  private final boolean codes;
   private final Selection selection;
   private final Map<Location, Location.Status> matched;
   private final Staging staging = new Staging();
@@ -24,13 +34,20 @@ final class Look {
   /** Of these of the selection's paths, and of all the folders that its patterns look in. */
   Look(Selection selection, List<Location> paths, boolean codes) throws IOException {
     this.selection = selection;
+    this.codes = codes;
     matched = selection.matched();
     for (Location path : paths) {
       Location.Status status = matched.get(path);
       searches.add(
           new Search(path, status == null ? path.status() : status, selection, tables, staging));
     }
-    outputs = new Outputs(searches, codes, selection);
+    for (Glob glob : selection.allowIncomplete() ? List.<Glob>of() : selection.globs()) {
+      for (Location folder : glob.bareFolders()) {
+        bare.add(new Search(folder, A_FOLDER, selection, tables, staging));
+      }
+    }
+    outputs =
+        new Outputs(Stream.concat(searches.stream(), bare.stream()).toList(), codes, selection);
   }
 
   /** Refuses a table's files, and unless that is allowed, any job that is not whole. */
@@ -45,6 +62,12 @@ final class Look {
       return;
     }
     outputs.checkWhole(reader);
+    for (Glob glob : selection.globs()) {
+      GlobCheck.checkNoneGone(glob, outputs);
+    }
+    if (codes) {
+      bare.forEach(search -> outputs.checkNoneAborted(search, !search.files.isEmpty()));
+    }
     Set<String> commands = outputs.commands();
     if (!commands.isEmpty()) {
       Globs.checkNoneSkipped(

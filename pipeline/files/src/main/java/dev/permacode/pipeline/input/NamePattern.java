@@ -10,7 +10,10 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.IntStream;
 
-/** One name of a pattern, in which {@code *}, {@code ?} and {@code [a-z]} match as in a shell. */
+/**
+ * One name of a pattern, in which {@code *}, {@code ?} and {@code [a-z]} match as in a shell. They
+ * match a leading dot too, so that {@link Hidden} alone decides about hidden names.
+ */
 record NamePattern(String text, Predicate<String> matcher) {
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
 
@@ -33,9 +36,7 @@ record NamePattern(String text, Predicate<String> matcher) {
       // Braces are the shell's. As a pattern, they would pass over a name that is missing.
       String glob = text.replaceAll("[{}\\\\]", "\\\\$0").replace("[^", "[!");
       PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
-      return new NamePattern(
-          text,
-          name -> name.startsWith(".") == text.startsWith(".") && matcher.matches(Path.of(name)));
+      return new NamePattern(text, name -> matcher.matches(Path.of(name)));
     } catch (PatternSyntaxException noPattern) {
       return literal(text);
     }

@@ -345,7 +345,7 @@ final class Outputs {
     return jobs.stream().map(placed -> placed.manifest.job().command()).collect(Collectors.toSet());
   }
 
-  boolean hasManifestIn(Search search) {
+  private boolean hasManifestIn(Search search) {
     return search.folders.keySet().stream().anyMatch(outputFolders::contains);
   }
 
@@ -378,13 +378,17 @@ final class Outputs {
     for (var folder : byFolder.entrySet()) {
       checkFiles(folder.getKey(), folder.getValue());
       if (trees.containsKey(folder.getKey())) {
-        checkFoldersBelow(folder.getKey(), folder.getValue());
+        checkFoldersBelow(folder.getKey(), folder.getValue(), List.of());
       }
     }
   }
 
-  /** A copy that was cut short lacks them, and {@code forget} leaves a log in each. */
-  private void checkFoldersBelow(Location top, List<Manifest> manifests) throws IOException {
+  /**
+   * A copy that was cut short lacks them, and {@code forget} leaves a log in each. Only those count
+   * that the patterns, if any, admit.
+   */
+  void checkFoldersBelow(Location top, List<Manifest> manifests, List<NamePattern> wanted)
+      throws IOException {
     Set<String> seen = new HashSet<>();
     for (Manifest manifest : manifests) {
       if (manifest.place() instanceof Manifest.Revised place) {
@@ -392,6 +396,7 @@ final class Outputs {
           String name = withSlash.substring(0, withSlash.length() - 1);
           Location below = top.resolve(name);
           if (seen.add(name)
+              && NamePattern.agree(wanted, withSlash)
               && !outputFolders.contains(realFolder(below))
               && new OutputFolder(below).lastNumber() == 0) {
             throw missing(top, name);
@@ -401,7 +406,7 @@ final class Outputs {
     }
   }
 
-  static PermacodeException missing(Location folder, String name) throws IOException {
+  private static PermacodeException missing(Location folder, String name) throws IOException {
     Location gone = folder.resolve(name);
     while (Objects.requireNonNull(gone.parent()).status() == null) {
       gone = gone.parent();
@@ -441,8 +446,13 @@ final class Outputs {
     }
   }
 
-  /** Refuses the empty folder of another program's failed write. */
-  void checkNoneAborted(Search search) {
+  /**
+   * For a reader of codes. It refuses the empty folder that another program's failed write leaves.
+   */
+  void checkNoneAborted(Search search, boolean hasFiles) {
+    if (!hasFiles && !search.folders.isEmpty() && !hasManifestIn(search)) {
+      throw incomplete(search.path, "there are no input files in it, and no manifest");
+    }
     for (Location folder : search.aborted()) {
       if (!outputFolders.contains(folder)
           && Collections.disjoint(outputFolders, foldersAbove(List.of(folder)))) {

@@ -43,7 +43,16 @@ final class Staging {
       List<Staged> files) {}
 
   /** The partition is such as {@code day=1/hour=7/}, or empty. */
-  record Staged(Location file, String partition) {}
+  record Staged(Location file, String partition) {
+    boolean isFor(String above, List<NamePattern> wanted) {
+      return partition.startsWith(above)
+          && NamePattern.agree(wanted, partition.substring(above.length()));
+    }
+  }
+
+  private interface SignFinder {
+    @Nullable Location in(Location table, String partition) throws IOException;
+  }
 
   private final Map<Location, Signs> known = new HashMap<>();
 
@@ -62,11 +71,36 @@ final class Staging {
 
   /** What shows that a job above has more for this real folder than these files, or else null. */
   @Nullable Location signAbove(Location folder, Collection<Search.Found> files) throws IOException {
+    return signAbove(folder, List.of(), files);
+  }
+
+  /** The same, where only the partitions below it that these patterns admit are wanted. */
+  @Nullable Location signAbove(
+      Location folder, List<NamePattern> wanted, Collection<Search.Found> files)
+      throws IOException {
+    return firstAbove(
+        folder, (table, partition) -> signIn(table, partition, wanted, folder, files));
+  }
+
+  /** A file that a job above has staged for such a partition, or else null. */
+  @Nullable Location stagedAbove(Location folder, List<NamePattern> wanted) throws IOException {
+    return firstAbove(
+        folder,
+        (table, partition) ->
+            filesIn(table, folder).stream()
+                .filter(staged -> staged.isFor(partition, wanted))
+                .map(Staged::file)
+                .findFirst()
+                .orElse(null));
+  }
+
+  private static @Nullable Location firstAbove(Location folder, SignFinder finder)
+      throws IOException {
     String partition = "";
     for (Location below = folder; below.name().contains("="); ) {
       partition = below.name() + "/" + partition;
       below = Objects.requireNonNull(below.parent());
-      Location sign = signIn(below, partition, folder, files);
+      Location sign = finder.in(below, partition);
       if (sign != null) {
         return sign;
       }
@@ -77,7 +111,7 @@ final class Staging {
   /** The same, or else what shows that in the folder itself. */
   @Nullable Location signAround(Location folder, Collection<Search.Found> files)
       throws IOException {
-    Location sign = signIn(folder, "", folder, files);
+    Location sign = signIn(folder, "", List.of(), folder, files);
     return sign == null ? signAbove(folder, files) : sign;
   }
 
@@ -130,12 +164,16 @@ final class Staging {
   }
 
   private @Nullable Location signIn(
-      Location table, String partition, Location input, Collection<Search.Found> files)
+      Location table,
+      String partition,
+      List<NamePattern> wanted,
+      Location input,
+      Collection<Search.Found> files)
       throws IOException {
     Signs signs = signsIn(table, input);
     Set<String> jobs = signs.files.isEmpty() ? Set.of() : jobsOf(files);
     for (Staged staged : signs.files) {
-      if (staged.partition.startsWith(partition)
+      if (staged.isFor(partition, wanted)
           || JOB_ID
               .matcher(staged.file.name())
               .results()

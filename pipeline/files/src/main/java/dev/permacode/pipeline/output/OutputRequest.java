@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.output;
 
+import dev.permacode.pipeline.input.Glob;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
@@ -21,6 +22,8 @@ public record OutputRequest(
     Set<Option> options,
     Set<String> foldersOfParts,
     List<String> paths) {
+  private static final String OR_ITS_TOP = ":";
+
   public enum Option {
     /** The files need not outlast a power failure. */
     NO_SYNC,
@@ -50,13 +53,22 @@ public record OutputRequest(
     return new OutputRequest(command, revision, other, options, foldersOfParts, paths);
   }
 
-  /** What {@link #paths} has for that PATH. */
+  /**
+   * What {@link #paths} has for that PATH. A pattern's is followed by that of the folder which
+   * holds all its matches.
+   */
   public static String digestOf(Location path) {
     try {
-      return Job.digestOf(path.real());
+      Location top = path.toString().contains("/../") ? null : Glob.topOf(path);
+      return Job.digestOf(path.real()) + (top == null ? "" : OR_ITS_TOP + Job.digestOf(top.real()));
     } catch (IOException theRunWillSayWhy) {
       return Job.digestOf(path);
     }
+  }
+
+  /** The digests of the places that each stand for an entry of {@link #paths}, its own first. */
+  static List<String> placesFor(String path) {
+    return List.of(path.split(OR_ITS_TOP));
   }
 
   /** With no id, at the first revision. */

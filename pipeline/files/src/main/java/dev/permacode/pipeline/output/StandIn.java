@@ -148,7 +148,7 @@ final class StandIn {
     } else if (!ofRun.getFirst().command().equals(request.command())) {
       return Optional.of("was another command");
     }
-    return given.filter(it -> !placesRead().containsAll(it.names())).map(_ -> "had other PATHs");
+    return given.filter(it -> !readsAll(it.names())).map(_ -> "had other PATHs");
   }
 
   /** Another hour's files may have the same names, so each must be in the same place too. */
@@ -185,14 +185,18 @@ final class StandIn {
     return note.isEmpty() ? Optional.empty() : notes.workOf(note.get());
   }
 
-  /** The digests of this run's PATHs, and of all that they lead to. */
-  private Set<String> placesRead() {
-    Set<String> places = new HashSet<>(request.paths());
+  /**
+   * Whether each of another run's PATHs is one of this run's, or is among all that those lead to.
+   */
+  private boolean readsAll(List<String> paths) {
+    Set<String> places = new HashSet<>();
+    request.paths().forEach(path -> places.add(OutputRequest.placesFor(path).getFirst()));
     if (inputs != null) {
       inputs.folders().forEach(folder -> places.add(Job.digestOf(folder)));
       inputs.files().forEach(file -> places.add(Job.digestOf(file.real())));
     }
-    return places;
+    return paths.stream()
+        .allMatch(path -> OutputRequest.placesFor(path).stream().anyMatch(places::contains));
   }
 
   /** Less those that have been restated or forgotten since, which no retry may write. */

@@ -3,6 +3,7 @@ package dev.permacode.pipeline.worker;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
+import dev.permacode.pipeline.input.Glob;
 import dev.permacode.store.Linkless;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
@@ -76,7 +77,17 @@ final class Guard {
    * here or for the command. It is then read or refused, but never left out.
    */
   boolean isMeantHere(WorkerRequest.OwnPath path) throws IOException {
-    List<Location> way = realFoldersOf(Locations.of(path.given()));
+    Location given = Locations.of(path.given());
+    Location top = Glob.topOf(given);
+    String realTop = top == null ? null : top.real().toString();
+    if (realTop != null
+        && Roots.leadsToAny(realTop, roots.names())
+        && !Roots.contain(roots.names(), realTop)) {
+      throw PermacodeException.invalid(
+          "The pattern %s looks in %s, which is above the worker's --root. Make that folder a --root, or give a PATH in each root (with --out, at the next --revision)."
+              .formatted(path.given(), top));
+    }
+    List<Location> way = realFoldersOf(given);
     return Roots.contain(roots.names(), path.realForCommand())
         || Roots.leadsToAny(way.getFirst().toString(), roots.names())
         || way.stream().anyMatch(each -> Roots.contain(roots.names(), each.toString()));

@@ -3,7 +3,6 @@ package dev.permacode.pipeline.worker;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
-import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.OutputRequest;
@@ -113,12 +112,7 @@ public record OwnFilesLoad(
     Selection files = coding.selection();
     List<WorkerRequest.OwnPath> paths = new ArrayList<>();
     for (Location given : files.given()) {
-      // A pattern goes as it is, unless it may span several roots.
-      boolean isInARoot =
-          listed.stream().anyMatch(it -> Roots.contain(it.roots(), Locations.fullName(given)));
-      for (Location path : isInARoot ? List.of(given) : matchesOf(given)) {
-        paths.add(new WorkerRequest.OwnPath(Locations.fullName(path), path.real().toString()));
-      }
+      paths.add(new WorkerRequest.OwnPath(Locations.fullName(given), given.real().toString()));
     }
     Map<WorkerStatus, WorkerRequest.ReadOwn> parts = new HashMap<>();
     for (WorkerStatus worker : listed) {
@@ -144,16 +138,6 @@ public record OwnFilesLoad(
                       Locations.fullName(out), requests.apply(part).withFoldersOfParts(folders))));
     }
     return parts;
-  }
-
-  /** Workers get only the matches, so the pattern's folders are judged here. */
-  private List<Location> matchesOf(Location given) throws IOException {
-    Selection files = coding.selection();
-    Selection one =
-        new Selection(List.of(given), null, files.format(), files.hidden(), files.allowIncomplete())
-            .expanded();
-    Inputs.checkPatterns(one);
-    return one.paths();
   }
 
   /** Returns the folders that the parts of a restatement have files for. */

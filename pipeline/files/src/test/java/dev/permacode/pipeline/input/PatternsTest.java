@@ -2,6 +2,7 @@ package dev.permacode.pipeline.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.manifest.Part;
@@ -13,6 +14,7 @@ import dev.permacode.store.Location;
 import dev.permacode.store.s3.S3Store;
 import dev.permacode.testkit.Minio;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +91,7 @@ final class PatternsTest {
     "t/hour=7/_temporary/0/b, still arriving",
     "t/.temp-beam-1/5d0c, still arriving",
     "t/.spark-staging-1/hour=7/b.csv, still arriving",
+    "t/.spark-staging-1/_temporary/0/.b.csv.crc, still arriving",
     "t/hour=7/.work/5d0c, --hidden",
     "t/hour=6/_b.csv, --hidden",
     "t/_old/b.csv, --hidden",
@@ -140,5 +143,74 @@ final class PatternsTest {
     put("t/day=1/hour=0/a.csv", "t/day=1/_SUCCESS", "t/day=2/_temporary/0/.a.csv.crc");
     assertThatThrownBy(() -> read("t/day=*/hour=*/*.csv")).hasMessageContaining("day=2/_temporary");
     assertThat(read("t/day=[01]/hour=*/*.csv")).hasSize(1);
+  }
+
+  @Test
+  void aJobIsPassedOverOnlyOnceItHasShownItsOwnPartitions() throws Exception {
+    put("t/day=1/hour=0/a.csv", "t/day=2/.spark-staging-1/hour=5/b.csv");
+    assertThat(read("t/day=*/hour=0/*.csv")).hasSize(1);
+    put("t/day=2/.spark-staging-2/_temporary/0/.c.csv.crc");
+    for (String path : List.of("t/day=*/hour=0", "t/day=*/hour=0/*.csv", "t/*/hour=[01]/*")) {
+      assertThatThrownBy(() -> read(path), path).hasMessageContaining("staging-2");
+    }
+  }
+
+  @Test
+  void aFailureAboveIsSeenFromAFolderWithNoMatch() throws Exception {
+    put("t/day=2/hour=0/a.csv", "t/_FAILED");
+    assertThatThrownBy(
+            () ->
+                Inputs.ofValuesOrNone(
+                    select("t/day=2/hour=1*/*", Hidden.REFUSE, false), Part.WHOLE))
+        .hasMessageContaining("_FAILED");
+  }
+
+  @Test
+  void aFolderWithNoCodesIsRefused() throws Exception {
+    put("t/7/a.roaring", "t/7/b.roaring", "t/8/.a.roaring.crc", "t/9/b.roaring", "t/9/c.roaring");
+    for (String path : List.of("t/8", "t/*", "t/*/*", "t/*/a.roaring")) {
+      assertThatThrownBy(() -> Inputs.ofCodes(select(path, Hidden.REFUSE, false)), path)
+          .hasMessageContaining("8 is incomplete");
+    }
+    assertThat(Inputs.ofCodes(select("t/[79]/a.roaring", Hidden.REFUSE, false)).files()).hasSize(1);
+    assertThat(Inputs.ofCodes(select("t/*/a.roaring", Hidden.REFUSE, true)).files()).hasSize(1);
+    assertThat(read("t/*/a.roaring")).hasSize(1);
+  }
+
+  @Test
+  void aFolderWithNoCodesIsRefusedWhenTheMatchesAreCutIntoPortions() throws Exception {
+    put("t/7/x/a.roaring", "t/7/x/b.roaring", "t/9/x/a.roaring", "t/9/x/b.roaring", "t/8/.a.crc");
+    assertThatThrownBy(() -> Portions.of(select("t/*/x", Hidden.REFUSE, false), 1))
+        .hasMessageContaining("8 is incomplete");
+  }
+
+  @Test
+  void hiddenDataThatIsToBeReadMatchesAsOtherDataDoes() throws Exception {
+    put("t/7/a.csv", "t/7/.b.csv", "t/7/_c.csv", "t/.8/d.csv", "t/7/.a.csv.crc", "t/.git/e.csv");
+    assertThat(top.resolve("t/7/_empty.csv").create(Audience.EVERYONE, new byte[0])).isTrue();
+    for (String path : List.of("t", "t/*", "t/*/*", "t/*/*.csv")) {
+      assertThat(read(select(path, Hidden.READ, false))).as(path).hasSize(4);
+      assertThat(read(select(path, Hidden.SKIP, false))).as(path).hasSize(1);
+    }
+  }
+
+  @Test
+  void aLinkThatLeadsNowhereIsNotPassedOver() throws Exception {
+    assumeTrue(store.equals("disk"));
+    put("t/hour=7/a.csv");
+    Files.createSymbolicLink(folder.resolve("t/hour=8"), folder.resolve("unmounted/hour=8"));
+    for (String path : List.of("t", "t/hour=*", "t/hour=*/*.csv", "[t]/hour=8/a.csv")) {
+      assertThatThrownBy(() -> read(path), path).hasMessageContaining("hour=8");
+    }
+    assertThat(read("t/hour=[67]/*.csv")).hasSize(1);
+  }
+
+  @Test
+  void aLinkIntoATableIsHeldAgainstItsJobs() throws Exception {
+    assumeTrue(store.equals("disk"));
+    put("t/day=2/hour=0/a.csv", "t/.spark-staging-1/day=2/hour=1/b.csv", "links/.keep");
+    Files.createSymbolicLink(folder.resolve("links/today"), folder.resolve("t/day=2"));
+    assertThatThrownBy(() -> read("links/*/hour=*")).hasMessageContaining("still arriving");
+    assertThat(read("links/*/hour=0")).hasSize(1);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.store.Audience;
 import java.io.IOException;
 import java.util.List;
@@ -65,6 +66,18 @@ final class OutputPatternsTest extends OneLake {
     assertOnlyThePatternSees("out/*/*.txt", "out/mon/a.txt", "tue is missing");
     assertThatThrownBy(() -> read("out/[mt]*")).hasMessageContaining("tue is missing");
     assertThat(read("out/m*/*.txt")).hasSize(1);
+    assertThat(forgetting.deleted(lake.at("out/tue"))).isPositive();
+    assertThat(read("out/*/*.txt")).hasSize(1);
+  }
+
+  @Test
+  void aPartitionThatWasEmptiedUntilItIsForgotten() throws Exception {
+    load("mon/a tue/b");
+    delete("out/tue/");
+    assertThat(lake.at("out/tue/.b.txt.crc").create(Audience.EVERYONE, new byte[1])).isTrue();
+    Selection all = Selection.of(lake.at("out/*/*.txt")).expanded();
+    assertThatThrownBy(() -> Inputs.ofValues(all, Part.WHOLE))
+        .hasMessageContaining("tue is missing");
     assertThat(forgetting.deleted(lake.at("out/tue"))).isPositive();
     assertThat(read("out/*/*.txt")).hasSize(1);
   }

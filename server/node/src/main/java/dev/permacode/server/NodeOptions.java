@@ -4,6 +4,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.security.Credential;
+import dev.permacode.storage.MergePolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import java.util.Optional;
  * @param abandonAfter how long a load may have no living writer before it is aborted
  * @param scrubEvery how often every stored page is checked
  * @param fanOut how many nodes this one, as leader, talks to without relays
+ * @param mergePolicy which pack files are merged; only tests change it
  * @param papers what it tells the leader of its credential, if it has one
  */
 public record NodeOptions(
@@ -36,6 +38,7 @@ public record NodeOptions(
     Duration abandonAfter,
     Duration scrubEvery,
     int fanOut,
+    MergePolicy mergePolicy,
     Optional<Reply.Papers> papers) {
 
   private static final long DEFAULT_CACHE_BYTES = 64 << 20;
@@ -52,6 +55,7 @@ public record NodeOptions(
         Duration.ofMinutes(1),
         Duration.ofHours(24),
         Tree.FAN_OUT,
+        MergePolicy.DEFAULT,
         Optional.empty());
   }
 
@@ -76,6 +80,7 @@ public record NodeOptions(
         abandonAfter,
         scrubEvery,
         fanOut,
+        mergePolicy,
         papers);
   }
 
@@ -91,6 +96,7 @@ public record NodeOptions(
         abandonAfter,
         scrubEvery,
         fanOut,
+        mergePolicy,
         papers);
   }
 
@@ -110,6 +116,7 @@ public record NodeOptions(
         abandonAfter,
         scrubEvery,
         fanOut,
+        mergePolicy,
         papers);
   }
 
@@ -125,6 +132,7 @@ public record NodeOptions(
         abandonAfter,
         scrubEvery,
         fanOut,
+        mergePolicy,
         papers);
   }
 
@@ -140,6 +148,7 @@ public record NodeOptions(
         value,
         scrubEvery,
         fanOut,
+        mergePolicy,
         papers);
   }
 
@@ -155,6 +164,7 @@ public record NodeOptions(
         abandonAfter,
         value,
         fanOut,
+        mergePolicy,
         papers);
   }
 
@@ -173,6 +183,7 @@ public record NodeOptions(
         abandonAfter,
         scrubEvery,
         fanOut,
+        mergePolicy,
         Optional.of(value));
   }
 
@@ -187,6 +198,23 @@ public record NodeOptions(
         repairAfter,
         abandonAfter,
         scrubEvery,
+        value,
+        mergePolicy,
+        papers);
+  }
+
+  public NodeOptions withMergePolicy(MergePolicy value) {
+    return new NodeOptions(
+        address,
+        seeds,
+        allNodes,
+        rack,
+        memoryBytes,
+        cacheBytes,
+        repairAfter,
+        abandonAfter,
+        scrubEvery,
+        fanOut,
         value,
         papers);
   }

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 public final class Compaction {
   public static final long MAX_FILE_BYTES = 32L << 30;
 
-  /** So many files at once mean that merging has fallen behind, which slows every lookup. */
+  /** So many small files at once mean that merging has fallen behind, which slows every lookup. */
   private static final int OVERDUE_FILES = 16;
 
   /** A full disk rewrites or fetches no more than this for each byte that it gains. */
@@ -28,8 +28,11 @@ public final class Compaction {
   private final PackHoldings holdings;
   private final Set<PackFile> inputs;
   private final List<List<Link>> merges;
+  private final boolean isOverdue;
 
-  private Compaction(PackHoldings holdings, Set<PackFile> inputs, List<Chain> chains) {
+  private Compaction(
+      PackHoldings holdings, Set<PackFile> inputs, List<Chain> chains, boolean isOverdue) {
+    this.isOverdue = isOverdue;
     this.holdings = holdings;
     this.inputs = inputs;
     this.merges = chains.stream().flatMap(chain -> linksIn(chain, inputs).stream()).toList();
@@ -37,7 +40,12 @@ public final class Compaction {
 
   /** See {@link Holdings#claimMerge}. */
   static Optional<Compaction> claim(
-      Disk disk, PackHoldings holdings, long maxBytes, boolean needsRoom, boolean needsHeap) {
+      Disk disk,
+      PackHoldings holdings,
+      MergePolicy policy,
+      long maxBytes,
+      boolean needsRoom,
+      boolean needsHeap) {
     long free = disk.freeBytes();
     synchronized (holdings.merging) {
       // Shards that are behind count too, or a moment's lag would make the largest file look
@@ -49,7 +57,7 @@ public final class Compaction {
               .toList()
               .reversed();
       List<MergePolicy.Candidate<PackFile>> chosen =
-          choose(chains, files, Math.min(maxBytes, free / 2));
+          choose(policy, chains, files, Math.min(maxBytes, free / 2));
       if (chosen.isEmpty() && (needsRoom || free < holdings.bytes())) {
         Predicate<MergePolicy.Candidate<PackFile>> wasteful =
             needsRoom ? wastefulWhenFull(holdings) : MergePolicy::isWasteful;
@@ -66,7 +74,7 @@ public final class Compaction {
                     roomToShrink(free), maxBytes < MAX_FILE_BYTES ? maxBytes : Long.MAX_VALUE));
       }
       if (chosen.isEmpty() && needsHeap) {
-        chosen = MergePolicy.toThin(files, Math.min(maxBytes, free / 2));
+        chosen = policy.toThin(files, Math.min(maxBytes, free / 2));
       }
       if (chosen.isEmpty()) {
         return Optional.empty();
@@ -74,7 +82,8 @@ public final class Compaction {
       Set<PackFile> inputs =
           chosen.stream().map(MergePolicy.Candidate::file).collect(Collectors.toSet());
       holdings.merging.addAll(inputs);
-      return Optional.of(new Compaction(holdings, inputs, chains));
+      long small = chosen.stream().filter(file -> !policy.isFull(file)).count();
+      return Optional.of(new Compaction(holdings, inputs, chains, small >= OVERDUE_FILES));
     }
   }
 
@@ -156,7 +165,7 @@ public final class Compaction {
 
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
   public void run(Scheduler scheduler, LongConsumer pace) {
-    LongConsumer beforeWork = inputs.size() < OVERDUE_FILES ? pace : _ -> {};
+    LongConsumer beforeWork = isOverdue ? _ -> {} : pace;
     try (PackWriter pack = holdings.newWriter(Priority.UPKEEP)) {
       scheduler.parallel(
           merges.size(),
@@ -178,18 +187,21 @@ public final class Compaction {
    * does a full one whose rebase every start would work out again.
    */
   private static List<MergePolicy.Candidate<PackFile>> choose(
-      List<Chain> chains, List<MergePolicy.Candidate<PackFile>> files, long room) {
+      MergePolicy policy,
+      List<Chain> chains,
+      List<MergePolicy.Candidate<PackFile>> files,
+      long room) {
     Set<PackFile> rebased =
-        files.stream().anyMatch(MergePolicy::isFull) ? withRebases(chains) : Set.of();
+        files.stream().anyMatch(policy::isFull) ? withRebases(chains) : Set.of();
     return files.stream()
         .filter(file -> file.liveBytes() <= room)
         .filter(
             file ->
                 file.file().hasDamagedSlab()
-                    || (MergePolicy.isFull(file) && rebased.contains(file.file())))
+                    || (policy.isFull(file) && rebased.contains(file.file())))
         .findFirst()
         .map(List::of)
-        .orElseGet(() -> MergePolicy.choose(files, room));
+        .orElseGet(() -> policy.choose(files, room));
   }
 
   private static Set<PackFile> withRebases(List<Chain> chains) {

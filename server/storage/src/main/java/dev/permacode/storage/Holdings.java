@@ -133,7 +133,8 @@ public interface Holdings extends AutoCloseable {
    * @param needsRoom whether even a few shards that have left a file are worth rewriting it for
    * @param needsHeap whether the node has so many slabs that even two small files are worth merging
    */
-  Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom, boolean needsHeap);
+  Optional<Compaction> claimMerge(
+      MergePolicy policy, long maxBytes, boolean needsRoom, boolean needsHeap);
 
   IndexUpkeep indexUpkeep();
 

@@ -2,14 +2,18 @@ package dev.permacode.storage;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * Chooses pack files to merge. Eight neighbours of about one size become one, until a file is
- * <em>full</em>. No search gains by a merge, which only keeps the files and slabs few (R12), so no
- * hour has a large one.
+ * Chooses pack files to merge. No search gains by a merge, which only keeps the files and slabs few
+ * (R12). Eight neighbours of about one size become one, until a file is <em>full</em>. Full files
+ * are left alone until there are too many, and are then merged in tiers: journal/pack-tiers.md.
+ *
+ * @param fullBytes a file with more live bytes is full
+ * @param mostFiles past so many of a dictionary's files, full ones are merged
  */
-final class MergePolicy {
+public record MergePolicy(long fullBytes, int mostFiles) {
+  public static final MergePolicy DEFAULT = new MergePolicy(32 << 20, 640);
+
   private static final int FAN_IN = 8;
   private static final int MAX_FAN_IN = 64;
 
@@ -20,19 +24,24 @@ final class MergePolicy {
 
   private static final long MERGE_BYTES = 256 << 20;
 
-  /** Past so many files, a few full ones are merged for each few that are added. */
-  private static final int MOST_FILES = 256;
+  /** A small heap lowers {@link #mostFiles} no further, or bytes would be rewritten too often. */
+  private static final int MOST_FILES_OF_A_SMALL_HEAP = 256;
 
-  private static final int FULL_FAN_IN = 4;
+  /** An erasure rewrites whole files, so no merge makes one over so many times the mean. */
+  private static final int LARGEST_TO_MEAN = 5;
 
   /** A file, with the bytes in it that are still in use. */
   record Candidate<F>(F file, long bytes, long liveBytes) {}
 
-  private MergePolicy() {}
+  /** This policy, for a heap that has room for the slabs of so many files of each dictionary. */
+  public MergePolicy withRoomFor(long files) {
+    int least = Math.min(mostFiles, MOST_FILES_OF_A_SMALL_HEAP);
+    return new MergePolicy(fullBytes, Math.clamp(files, least, mostFiles));
+  }
 
   /** From files in version order, those to merge now; the cheapest merge comes first. */
-  static <F> List<Candidate<F>> choose(List<Candidate<F>> files, long maxBytes) {
-    List<Candidate<F>> chosen = smallestNeighbours(files, maxBytes);
+  <F> List<Candidate<F>> choose(List<Candidate<F>> files, long maxBytes) {
+    List<Candidate<F>> chosen = files.size() > mostFiles ? nextTier(files, maxBytes) : List.of();
     for (int start = 0, end = 0; end <= files.size(); end++) {
       if (end == files.size() || isFull(files.get(end))) {
         List<Candidate<F>> due =
@@ -52,14 +61,42 @@ final class MergePolicy {
         .toList();
   }
 
-  /** None unless there are too many files. */
-  private static <F> List<Candidate<F>> smallestNeighbours(
-      List<Candidate<F>> files, long maxBytes) {
-    return IntStream.rangeClosed(FULL_FAN_IN, files.size() > MOST_FILES ? files.size() : 0)
-        .mapToObj(end -> files.subList(end - FULL_FAN_IN, end))
-        .filter(some -> isFull(some.getLast()) && liveBytes(some) <= maxBytes)
-        .min(Comparator.comparingLong(MergePolicy::liveBytes))
-        .orElse(List.of());
+  /**
+   * The merge whose result is the most times as large as its largest input, up to eight times, so
+   * that each byte reaches the largest tier in a few writes.
+   */
+  private <F> List<Candidate<F>> nextTier(List<Candidate<F>> files, long maxBytes) {
+    long limit = Math.min(maxBytes, LARGEST_TO_MEAN * liveBytes(files) / files.size());
+    List<Candidate<F>> chosen = List.of();
+    for (int growth = FAN_IN; chosen.isEmpty() && growth > 1; growth--) {
+      chosen = cheapestThatGrows(files, growth, limit);
+    }
+    return chosen;
+  }
+
+  /**
+   * The oldest wins a tie. It ends in a full file, as the newest small ones have their own rule.
+   */
+  private <F> List<Candidate<F>> cheapestThatGrows(
+      List<Candidate<F>> files, int growth, long maxBytes) {
+    List<Candidate<F>> cheapest = List.of();
+    long limit = maxBytes;
+    for (int start = 0; start < files.size(); start++) {
+      long bytes = 0;
+      long largest = 0;
+      for (int last = start; last < Math.min(files.size(), start + MAX_FAN_IN); last++) {
+        Candidate<F> file = files.get(last);
+        bytes += file.liveBytes();
+        largest = Math.max(largest, file.liveBytes());
+        if (Math.max(bytes, growth * largest) > limit) {
+          break;
+        } else if (bytes >= growth * largest && isFull(file)) {
+          cheapest = files.subList(start, last + 1);
+          limit = bytes - 1;
+        }
+      }
+    }
+    return cheapest;
   }
 
   private static <F> long liveBytes(List<Candidate<F>> files) {
@@ -82,7 +119,7 @@ final class MergePolicy {
   }
 
   /** For a heap that is short of room: the newest files, back to one that is far larger or full. */
-  static <F> List<Candidate<F>> toThin(List<Candidate<F>> files, long maxBytes) {
+  <F> List<Candidate<F>> toThin(List<Candidate<F>> files, long maxBytes) {
     int start = files.size();
     for (long newer = SMALLEST_SIZE; start > 0; start--) {
       Candidate<F> file = files.get(start - 1);
@@ -110,8 +147,8 @@ final class MergePolicy {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes();
   }
 
-  static boolean isFull(Candidate<?> file) {
-    return file.liveBytes() > MERGE_BYTES / FAN_IN;
+  boolean isFull(Candidate<?> file) {
+    return file.liveBytes() > fullBytes;
   }
 
   /** Whether a quarter of it is unused. */

@@ -348,8 +348,9 @@ final class PackHoldings implements Holdings {
   }
 
   @Override
-  public Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom, boolean needsHeap) {
-    return Compaction.claim(disk, this, maxBytes, needsRoom, needsHeap);
+  public Optional<Compaction> claimMerge(
+      MergePolicy policy, long maxBytes, boolean needsRoom, boolean needsHeap) {
+    return Compaction.claim(disk, this, policy, maxBytes, needsRoom, needsHeap);
   }
 
   @Override

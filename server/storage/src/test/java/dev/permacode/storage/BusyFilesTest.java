@@ -23,7 +23,8 @@ class BusyFilesTest {
   }
 
   private Compaction claim() {
-    return Compaction.claim(replica.disk, replica.holdings, Long.MAX_VALUE, false, false)
+    return Compaction.claim(
+            replica.disk, replica.holdings, MergePolicy.DEFAULT, Long.MAX_VALUE, false, false)
         .orElseThrow();
   }
 

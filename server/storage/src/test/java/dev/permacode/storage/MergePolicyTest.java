@@ -28,7 +28,7 @@ class MergePolicyTest {
   }
 
   private static List<Candidate<Integer>> choose(List<Candidate<Integer>> files) {
-    return List.copyOf(MergePolicy.choose(files, 32L << 30));
+    return List.copyOf(MergePolicy.DEFAULT.choose(files, 32L << 30));
   }
 
   @Test
@@ -37,7 +37,7 @@ class MergePolicyTest {
     long written = 0;
     for (int version = 0; version < 300; version++) {
       files.add(new Candidate<>(version, 100_000, 100_000));
-      List<Candidate<Integer>> due = List.copyOf(MergePolicy.toThin(files, Long.MAX_VALUE));
+      List<Candidate<Integer>> due = List.copyOf(MergePolicy.DEFAULT.toThin(files, Long.MAX_VALUE));
       long bytes = due.stream().mapToLong(Candidate::bytes).sum();
       if (files.removeAll(due)) {
         files.add(new Candidate<>(version, bytes, bytes));
@@ -93,7 +93,7 @@ class MergePolicyTest {
       }
       mostFiles = Math.max(mostFiles, files.size());
     }
-    assertThat(mostFiles).isLessThan((int) Math.min(260, 50 + loaded / (16 << 20)));
+    assertThat(mostFiles).isLessThan((int) Math.min(644, 50 + loaded / (16 << 20)));
     // The newest megabyte or so is rewritten every few loads, however small they are.
     assertThat(rewritten).isLessThan(8 * loaded + VERSIONS * (256L << 10));
   }

@@ -196,7 +196,7 @@ final class ShardBenchmark {
 
   private void merge() {
     holdings
-        .claimMerge(Compaction.MAX_FILE_BYTES, false, false)
+        .claimMerge(MergePolicy.DEFAULT, Compaction.MAX_FILE_BYTES, false, false)
         .ifPresent(
             due -> {
               due.run(scheduler, _ -> {});

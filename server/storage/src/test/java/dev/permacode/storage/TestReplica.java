@@ -147,7 +147,8 @@ final class TestReplica {
 
   boolean merge() {
     Optional<Compaction> due =
-        Compaction.claim(disk, holdings, Compaction.MAX_FILE_BYTES, false, false);
+        Compaction.claim(
+            disk, holdings, MergePolicy.DEFAULT, Compaction.MAX_FILE_BYTES, false, false);
     due.ifPresent(merge -> merge.run(scheduler, _ -> {}));
     return due.isPresent();
   }

@@ -6,6 +6,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.server.lease.Leases;
+import dev.permacode.storage.MergePolicy;
 import dev.permacode.storage.cache.Cache;
 
 /**
@@ -24,6 +25,7 @@ record Machine(
     SeenVersions seenVersions,
     Throttle throttle,
     long memoryBytes,
+    MergePolicy mergePolicy,
     HeapBudget heap,
     WorkQueue searches,
     Permits merges,
@@ -44,7 +46,8 @@ record Machine(
       Leases leases,
       SeenVersions seenVersions,
       long memoryBytes,
-      long cacheBytes) {
+      long cacheBytes,
+      MergePolicy mergePolicy) {
     // Twice one load's workers, so that a backfill leaves as many for the others.
     int turns = 2 * workers(scheduler, memoryBytes);
     return new Machine(
@@ -56,6 +59,7 @@ record Machine(
         seenVersions,
         new Throttle(scheduler, membership::isInAShardWithNoMajority),
         memoryBytes,
+        mergePolicy,
         new HeapBudget(scheduler, memoryBytes, cacheBytes),
         new WorkQueue(scheduler::executeBulk, 2 * lookupThreads(scheduler, memoryBytes) + 1),
         new Permits(scheduler, turns),

@@ -4,6 +4,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.server.Rounds;
 import dev.permacode.storage.Compaction;
 import dev.permacode.storage.Holdings;
+import dev.permacode.storage.MergePolicy;
 import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.List;
@@ -30,11 +31,14 @@ final class Merges {
   private final List<Lane> lanes;
   private final HeapBudget heap;
   private final long mostSlabs;
+  private final MergePolicy policy;
+  private volatile long roomForFiles = Long.MAX_VALUE;
   private volatile boolean needsHeap;
   private volatile boolean stopped;
 
   Merges(Machine machine, Replicas replicas, LongConsumer pace) {
     this.heap = machine.heap();
+    this.policy = machine.mergePolicy();
     this.mostSlabs =
         Math.max(LEAST_HEAP_FOR_SLABS, machine.memoryBytes() / 8) / HEAP_BYTES_PER_SLAB;
     this.scheduler = machine.scheduler();
@@ -71,6 +75,9 @@ final class Merges {
       replicas.noteActivity();
     }
     needsHeap = tooMany;
+    // A file has a slab of each shard. Half of the room is left for small and replaced files.
+    long shards = replicas.holdings().stream().mapToLong(each -> each.shards().size()).sum();
+    roomForFiles = mostSlabs / 2 / Math.max(1, shards);
     heap.noteSlabs(
         replicas.holdings().stream().mapToLong(Holdings::surplusSlabs).sum() > mostSlabs);
   }
@@ -106,7 +113,8 @@ final class Merges {
               ? replica
                   .shards
                   .holdings
-                  .claimMerge(maxBytes, replicas.needsRoom(), needsHeap)
+                  .claimMerge(
+                      policy.withRoomFor(roomForFiles), maxBytes, replicas.needsRoom(), needsHeap)
                   .orElse(null)
               : null;
       if (merge != null) {

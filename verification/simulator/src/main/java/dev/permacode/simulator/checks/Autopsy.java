@@ -38,7 +38,7 @@ final class Autopsy {
   private final List<Change> changes;
   private final Holdings holdings;
   private final int member;
-  private final boolean hasMerged;
+  private final List<Holdings.Claim> merged;
 
   Autopsy(Truth truth, Ledger ledger, Drive.Image image) {
     this.changes = List.copyOf(ledger.changes.subList(0, ledger.latestKept()));
@@ -52,7 +52,7 @@ final class Autopsy {
             new Cache(examiner, disk, 0),
             spec,
             IntStream.range(0, spec.shards()).toArray());
-    hasMerged = !holdings.unconfirmed().isEmpty();
+    merged = holdings.unconfirmed();
     // A merged slab that the catalog would disown fails to link with the steps around it.
     holdings.confirm(_ -> true, _ -> true);
   }
@@ -156,7 +156,24 @@ final class Autopsy {
   }
 
   boolean hasMerged() {
-    return hasMerged;
+    return !merged.isEmpty();
+  }
+
+  /** Whether a merged slab has swallowed an earlier version, of which no other slab is left. */
+  boolean hasJoinedVersions() {
+    return merged.stream()
+        .anyMatch(
+            slab ->
+                changes.stream()
+                    .filter(change -> change.head().version() < slab.last().version())
+                    .anyMatch(
+                        change ->
+                            lacks(slab.shard(), change) && !endsAMergedSlab(slab.shard(), change)));
+  }
+
+  private boolean endsAMergedSlab(int shard, Change change) {
+    return merged.stream()
+        .anyMatch(slab -> slab.shard() == shard && slab.last().equals(change.head()));
   }
 
   boolean hasStaged(StagingId id) {

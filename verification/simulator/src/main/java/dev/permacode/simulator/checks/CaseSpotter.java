@@ -229,16 +229,18 @@ final class CaseSpotter implements Observer {
     } else if (operation.equals("delete")
         && file.endsWith(".pack")
         && cluster.harmed.isEmpty()
-        && !coverage.reached().contains(Case.R8_COMPACTION)
         && !repairers.contains(process.name())) {
-      // A node that never repaired has no other way to come by a merged slab.
-      cluster
-          .host(process.name())
-          .filter(
-              host ->
-                  new Autopsy(cluster.truth, cluster.ledger, host.drive().durableImage())
-                      .hasMerged())
-          .ifPresent(_ -> coverage.reach(Case.R8_COMPACTION));
+      cluster.host(process.name()).ifPresent(this::spotMerges);
+    }
+  }
+
+  /** A node that never repaired has no other way to come by a merged slab. */
+  private void spotMerges(Host host) {
+    boolean allAreFull = cluster.settings.mergePolicy().fullBytes() == 0;
+    if (!coverage.reached().contains(allAreFull ? Case.R8_FULL_FILES_MERGED : Case.R8_COMPACTION)) {
+      Autopsy disk = new Autopsy(cluster.truth, cluster.ledger, host.drive().durableImage());
+      coverage.reachIf(disk.hasMerged(), Case.R8_COMPACTION);
+      coverage.reachIf(allAreFull && disk.hasJoinedVersions(), Case.R8_FULL_FILES_MERGED);
     }
   }
 }

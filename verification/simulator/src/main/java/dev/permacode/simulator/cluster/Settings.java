@@ -2,6 +2,7 @@ package dev.permacode.simulator.cluster;
 
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.simulator.world.Chance;
+import dev.permacode.storage.MergePolicy;
 import java.time.Duration;
 
 /**
@@ -88,6 +89,16 @@ public record Settings(
   /** In a fifth of the runs, nodes have racks, and most of the first voters share one. */
   public boolean hasRacks() {
     return Math.floorMod(hashSeed, 5) == SEED_WITH_RACKS;
+  }
+
+  /**
+   * In a quarter of the runs every file counts as full, and a few are too many, so that they are
+   * merged in tiers. It goes by high bits, which the scripted tests' small seeds lack.
+   */
+  public MergePolicy mergePolicy() {
+    return hashSeed >>> 62 == 1
+        ? new MergePolicy(0, 2 + (int) (hashSeed >>> 60 & 3))
+        : MergePolicy.DEFAULT;
   }
 
   public int majority() {

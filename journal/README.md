@@ -44,6 +44,7 @@ A page describes the product as it was when the page was written, so its names a
 - [An index that is built from the strings](index-runs.md)
 - [Filters for an index that has outgrown the cache](filters.md)
 - [The node's own cache](cache.md)
+- [Reads that fill a quick disk](quick-disks.md)
 - [Merging pack files in tiers](pack-tiers.md)
 - [A dictionary larger than memory](beyond-memory.md)
 - [Writing pack files around the page cache](direct-io.md)

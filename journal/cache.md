@@ -13,7 +13,7 @@ filled only by misses of 4 KiB, spent room on the two thirds of the replicas tha
 | `EvictionOrder` | Up to 61/64 is *kept*, at least 1/32 is for pages *asked* for, and 1/64 for *spare* ones | Merges and copies push out nothing that lookups use, and lookups nothing that the next load needs |
 | `Warming` | Says what is kept: the served shards' indexes, then their newest strings. It runs at the start, and after files change | One rule covers restarts, merges and moves |
 | `ReadPlan`, `DiskRates` | Closes gaps, smallest first, until operations and bytes take equally long. The rate between them is learnt, within 4 to 256 KiB | A volume has two limits, and the tighter decides. A dense batch becomes a scan with no special case |
-| `DiskQueue` | At most 32 reads and writes at the disk. Loads and reads take turns, then repair, then upkeep, which gets 256 KiB for each 128 reads at worst | A lone read doesn't wait for a load's thousands |
+| `DiskQueue` | 32 reads and writes at the disk, or [up to 128 at a quick one](quick-disks.md). Loads and reads take turns, then repair, then upkeep, which gets 256 KiB for each 128 reads at worst | A lone read doesn't wait for a load's thousands |
 
 A page is checked as it is copied out. One that fails is read again, so a flipped bit costs one read. A node can now also write a damaged file again from its cache.
 

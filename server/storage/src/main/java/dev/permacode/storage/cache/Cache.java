@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 public final class Cache {
   private static final int LEAST_DEPTH = 8;
-  private static final int MOST_DEPTH = 32;
+  private static final int MOST_DEPTH = 128;
 
   /** Each read under way takes a thread and buffers, so a small cache has few. */
   private static final int PAGES_PER_READER = 512;
@@ -58,8 +58,8 @@ public final class Cache {
     this.popular = new PopularTable(memory);
     this.pages = new PageTable(memory, popular.start());
     this.pairs = new PairTable(memory);
-    int depth = Math.clamp(pages.capacity() / PAGES_PER_READER, LEAST_DEPTH, MOST_DEPTH);
-    this.queue = new DiskQueue(scheduler, depth);
+    int mostDepth = Math.clamp(pages.capacity() / PAGES_PER_READER, LEAST_DEPTH, MOST_DEPTH);
+    this.queue = new DiskQueue(scheduler, mostDepth);
   }
 
   public long capacity() {

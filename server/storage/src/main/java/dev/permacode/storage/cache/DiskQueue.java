@@ -4,6 +4,7 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -11,12 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,15 @@ import org.jspecify.annotations.Nullable;
  * a load's.
  */
 final class DiskQueue {
+  /** Fills a slow disk. A deeper queue there would only make a lone read wait longer. */
+  private static final int USUAL_DEPTH = 32;
+
+  /** A quick disk's queue is deeper: as many reads as it ends in this time. */
+  private static final Duration QUEUED_TIME = Duration.ofMillis(1);
+
+  /** Each read has a thread, and more than this would only wait for a core. */
+  private static final int DEPTH_PER_CORE = 12;
+
   /** Keeps the disk busy, since such reads are large. */
   private static final int BACKGROUND_DEPTH = 4;
 
@@ -44,17 +54,35 @@ final class DiskQueue {
     }
   }
 
-  private record Job(
-      Operation operation, Lane lane, Wait caller, CompletableFuture<Boolean> done) {}
+  private static final class Job {
+    final Operation operation;
+    final Lane lane;
+    final Wait caller;
+    final CompletableFuture<Boolean> done = new CompletableFuture<>();
+
+    /** How many jobs started before it. */
+    long turn;
+
+    Job(Operation operation, Lane lane, Wait caller) {
+      this.operation = operation;
+      this.lane = lane;
+      this.caller = caller;
+    }
+  }
 
   /** A thread's wait for a batch. It advances with each operation that is not behind them all. */
   private static final class Wait {
     final Runnable listener;
+    final SequencedSet<Job> atDisk = new LinkedHashSet<>();
     int unstarted;
 
     Wait(Runnable listener, int operations) {
       this.listener = listener;
       this.unstarted = operations;
+    }
+
+    boolean isAdvancedBy(Job job) {
+      return unstarted > 0 || atDisk.getLast().turn >= job.turn;
     }
   }
 
@@ -80,24 +108,28 @@ final class DiskQueue {
   }
 
   private final Scheduler scheduler;
-  private final int depth;
+  private final int mostDepth;
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
-  private final DiskRates rates = new DiskRates();
+  private final DiskRates rates;
   private final ReadLength length = new ReadLength();
   private final Map<Object, Runnable> listenersByThread = new ConcurrentHashMap<>();
-  private final Set<Job> atDisk = new LinkedHashSet<>();
-  private final Set<Wait> queued = new LinkedHashSet<>();
+  private final Set<Wait> waits = new LinkedHashSet<>();
+  private int depth;
+  private long started;
   private int running;
   private int waiting;
   private long lastFreedNanos;
   private long reads;
   private long bytesRead;
 
-  DiskQueue(Scheduler scheduler, int depth) {
+  DiskQueue(Scheduler scheduler, int mostDepth) {
     this.scheduler = scheduler;
-    this.depth = depth;
+    int cores = scheduler.parallelism();
+    this.mostDepth = Math.min(mostDepth, Math.max(USUAL_DEPTH, DEPTH_PER_CORE * cores));
+    this.depth = Math.min(mostDepth, USUAL_DEPTH);
+    this.rates = new DiskRates(cores);
     for (Priority priority : Priority.values()) {
-      lanes.put(priority, new Lane(priority == Priority.LOAD ? depth : BACKGROUND_DEPTH));
+      lanes.put(priority, new Lane(priority == Priority.LOAD ? mostDepth : BACKGROUND_DEPTH));
     }
   }
 
@@ -116,8 +148,7 @@ final class DiskQueue {
     Lane lane = Objects.requireNonNull(lanes.get(priority));
     Wait wait =
         new Wait(listenersByThread.getOrDefault(scheduler.thread(), () -> {}), batch.size());
-    List<Job> jobs =
-        batch.stream().map(each -> new Job(each, lane, wait, new CompletableFuture<>())).toList();
+    List<Job> jobs = batch.stream().map(each -> new Job(each, lane, wait)).toList();
     if (jobs.size() == 1 && startAtOnce(jobs.getFirst())) {
       perform(jobs.getFirst());
     } else if (!jobs.isEmpty()) {
@@ -174,7 +205,7 @@ final class DiskQueue {
   private synchronized void enqueue(List<Job> jobs, Lane lane) {
     lane.batches.add(jobs.iterator());
     waiting += jobs.size();
-    queued.add(jobs.getFirst().caller);
+    waits.add(jobs.getFirst().caller);
   }
 
   private void startWorkers() {
@@ -198,7 +229,7 @@ final class DiskQueue {
             () -> {
               try {
                 job.operation.work.run();
-                advancedBy(job).forEach(it -> it.listener.run());
+                listenersTo(job).forEach(Runnable::run);
                 return true;
               } finally {
                 noteEnd(job);
@@ -247,23 +278,30 @@ final class DiskQueue {
     lastFreedNanos = running == 0 ? scheduler.nanoTime() : lastFreedNanos;
     job.lane.running++;
     running++;
-    atDisk.add(job);
-    if (--job.caller.unstarted == 0) {
-      queued.remove(job.caller);
-    }
+    job.turn = started++;
+    job.caller.unstarted--;
+    job.caller.atDisk.add(job);
+    waits.add(job.caller);
   }
 
-  private synchronized List<Wait> advancedBy(Job job) {
-    return Stream.concat(
-            queued.stream(), atDisk.stream().dropWhile(it -> !it.equals(job)).map(Job::caller))
-        .distinct()
-        .toList();
+  /** Every read comes here under the one lock, so this goes through the waits and not the jobs. */
+  private synchronized List<Runnable> listenersTo(Job job) {
+    List<Runnable> listeners = new ArrayList<>(waits.size());
+    for (Wait wait : waits) {
+      if (wait.isAdvancedBy(job)) {
+        listeners.add(wait.listener);
+      }
+    }
+    return listeners;
   }
 
   private synchronized void noteEnd(Job job) {
     // Reads that wait only because they give way leave the disk below its limits.
     boolean atALimit = waiting > 0 && running >= Math.min(depth, BACKGROUND_DEPTH);
-    atDisk.remove(job);
+    job.caller.atDisk.remove(job);
+    if (job.caller.unstarted == 0 && job.caller.atDisk.isEmpty()) {
+      waits.remove(job.caller);
+    }
     job.lane.running--;
     job.lane.ended++;
     running--;
@@ -272,6 +310,7 @@ final class DiskQueue {
       reads++;
       bytesRead += job.operation.bytesRead;
       rates.noteRead(job.operation.bytesRead, now, atALimit);
+      depth = (int) Math.min(mostDepth, Math.max(USUAL_DEPTH, rates.readsIn(QUEUED_TIME)));
       length.noteRead(job.operation.bytesRead, now - lastFreedNanos);
     }
     lastFreedNanos = now;

@@ -1,6 +1,7 @@
 package dev.permacode.storage.cache;
 
 import dev.permacode.core.env.Memory;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.DoubleSummaryStatistics;
 import java.util.Queue;
@@ -16,8 +17,8 @@ final class DiskRates {
   /** A common cloud volume: 125 MiB and 3,000 operations a second. */
   private static final int FIRST_GUESS = 43 << 10;
 
-  /** However fast the disk, a read takes the processor about this long to start and to end. */
-  private static final double LEAST_NANOS_PER_READ = 16_000;
+  /** However fast the disk, a read takes a core about this long to start and to end. */
+  private static final double CORE_NANOS_PER_READ = 16_000;
 
   private static final int READS_PER_SAMPLE = 256;
   private static final int SAMPLES = 16;
@@ -46,13 +47,25 @@ final class DiskRates {
   }
 
   private final Queue<Sample> samples = new ArrayDeque<>();
+  private final double leastNanosPerRead;
   private int bytesPerOperation = FIRST_GUESS;
   private Sample usual = new Sample(0, 0);
+  private Sample latest = usual;
   private double nanosOfUsual;
   private int slowInARow;
   private long startNanos;
   private int reads = -1;
   private long bytes;
+
+  /** Reads may have half of the cores. The searches that wait for them need the rest. */
+  DiskRates(int cores) {
+    this.leastNanosPerRead = CORE_NANOS_PER_READ / Math.max(1, cores / 2);
+  }
+
+  /** How many reads the disk ends in that time. One slow sample is enough to lower it. */
+  long readsIn(Duration time) {
+    return (long) (Math.min(usual.operations, latest.operations) * (double) time.toNanos());
+  }
 
   /** How many bytes take the disk as long as one operation does. */
   int bytesPerOperation() {
@@ -74,6 +87,7 @@ final class DiskRates {
   }
 
   private void add(Sample sample) {
+    latest = sample;
     if (sample.isOfASlowerDiskThan(usual)) {
       if (++slowInARow < SAMPLES_THAT_SHOW_A_CHANGE) {
         return;
@@ -102,8 +116,7 @@ final class DiskRates {
     // Small reads alone say nothing of the limit on bytes, nor large ones of that on operations.
     DoubleSummaryStatistics sizes = summary(each -> each.bytes / each.operations);
     if (sizes.getMin() <= bytesPerOperation && bytesPerOperation <= sizes.getMax()) {
-      double nanosPerRead =
-          Math.max(LEAST_NANOS_PER_READ, 1 / summary(Sample::operations).getMax());
+      double nanosPerRead = Math.max(leastNanosPerRead, 1 / summary(Sample::operations).getMax());
       double ratio = summary(Sample::bytes).getMax() * nanosPerRead;
       bytesPerOperation = Math.clamp((long) ratio, Memory.PAGE_BYTES, ReadPlan.MAX_BYTES);
     }

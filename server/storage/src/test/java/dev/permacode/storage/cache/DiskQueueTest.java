@@ -6,6 +6,7 @@ import dev.permacode.storage.cache.DiskQueue.Operation;
 import dev.permacode.testkit.InlineScheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -20,6 +21,12 @@ class DiskQueueTest {
   /** Runs tasks in order of arrival, whenever someone waits. */
   private static final class Deferring extends InlineScheduler {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private int cores = 1;
+
+    @Override
+    public int parallelism() {
+      return cores;
+    }
 
     @Override
     public void execute(Runnable task) {
@@ -86,6 +93,57 @@ class DiskQueueTest {
         };
     deep.run(List.of(new Operation(0, upkeepMeanwhile)), Priority.LOAD);
     assertThat(deep.bytesPerOperation()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 12, 32", "16000, 12, 32", "80000, 12, 80", "500000, 12, 128", "500000, 2, 32"})
+  void onlyAQuickDiskWithEnoughCoresGetsADeepQueue(long operations, int cores, int depth) {
+    scheduler.cores = cores;
+    DiskQueue deep = new DiskQueue(scheduler, 128);
+    assertThat(depthAfterReading(deep, operations)).isBetween(depth - 1, depth);
+  }
+
+  @Test
+  void theQueueIsShallowAgainSoonAfterABurst() {
+    scheduler.cores = 12;
+    DiskQueue deep = new DiskQueue(scheduler, 128);
+    assertThat(depthAfterReading(deep, 500_000)).isEqualTo(128);
+    assertThat(depthAfterReading(deep, 3000)).isEqualTo(32);
+  }
+
+  /** How many reads a batch starts at once, after 500 others at this rate. */
+  private int depthAfterReading(DiskQueue deep, long operationsASecond) {
+    Duration each = Duration.ofSeconds(1).dividedBy(operationsASecond);
+    deep.run(
+        Collections.nCopies(500, new Operation(4096, () -> scheduler.sleep(each))), Priority.LOAD);
+    List<Integer> others = new ArrayList<>();
+    Operation count = new Operation(0, () -> others.add(scheduler.tasks.size()));
+    deep.run(Collections.nCopies(200, count), Priority.LOAD);
+    return 1 + others.getFirst();
+  }
+
+  @Test
+  void aWaitAdvancesWithTheOperationsAheadOfItButNotWithThoseBehind() {
+    DiskQueue deep = new DiskQueue(scheduler, 8);
+    AtomicLong heard = new AtomicLong();
+    List<Operation> others = Collections.nCopies(3, new Operation(1, () -> {}));
+    Runnable lone =
+        () ->
+            deep.observing(
+                heard::incrementAndGet,
+                () -> {
+                  // Three others end before it, and three that start after it end meanwhile.
+                  Runnable slow = () -> deep.observing(() -> {}, () -> ran(deep, others));
+                  return ran(deep, List.of(new Operation(1, slow)));
+                });
+    scheduler.execute(lone);
+    ran(deep, others);
+    assertThat(heard).hasValue(3 + 1);
+  }
+
+  private static boolean ran(DiskQueue queue, List<Operation> batch) {
+    queue.run(batch, Priority.LOAD);
+    return true;
   }
 
   @Test

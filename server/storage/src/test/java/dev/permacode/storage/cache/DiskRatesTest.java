@@ -18,7 +18,7 @@ class DiskRatesTest {
   private static final Volume COMMON = new Volume(3000, 125);
 
   private final Random random = new Random(1);
-  private final DiskRates rates = new DiskRates();
+  private final DiskRates rates = new DiskRates(2);
   private double now;
 
   @ParameterizedTest

@@ -185,6 +185,23 @@ That needs a way to tell our own file from a copy:
 
 Files of earlier releases have no seal, and Spark reads no manifests. They are known by how they describe a chunk: exactly `RLE, PLAIN`, with no `encoding_stats`. pyarrow writes those even with no dictionary.
 What `mark` wrote in those releases has another program's chunks, and so counts as a copy away from its manifest.
+We found no sound rule that spares it in Spark, short of reading manifests there: pyarrow's copy of such a file has the same keys and the same kind of chunks. So it is marked again, once.
+
+### Joins that decode nothing
+
+We had guessed that a program which joins files describes their chunks in its own way. parquet-java's rewriter doesn't: it keeps the encodings and drops the seals, so its join of two new outputs passed for an earlier release's own, and 4 users were counted as 2.
+Its join of two files of Spark's passed as Spark's, by `created_by`.
+
+| Option | Outcome |
+|---|---|
+| Refuse the key `original.created.by`, which the rewriter adds | `ParquetFileWriter.appendFile` joins files and adds no key. And an earlier release's sound output has that key if its input had. |
+| Refuse every file that has no seal | All stored outputs, and all of Spark's, would need a vouch. |
+| **Know the two writers by how they place chunks** | Chosen. A joiner may keep what a footer says of a chunk, but builds the row groups itself. |
+
+Every release has written no `ordinal`, no offset index and a `file_offset` of 0. Spark indexes every chunk's pages, which `appendFile` drops, and writes only keys of its own, where the rewriter and parquet-java's other writers add one.
+The command's output has our placing whatever its input had, so one more `encode` would have made a joined file pass again. A kept column whose mark is a copy therefore gets the seal `copy`.
+
+These are signs, and no proof. They miss a program that rebuilds such a footer in every one of these points, and a joined file to which 0.6.0 has added a column. `JoinedFileChecks` runs both of parquet-java's ways, in Spark and in the command.
 
 `bitmap` can't check values, and could have treated a copied mark as none. Then two days' copies from two dictionaries would have become unmarked bitmaps, and merged in silence, where 0.6.0 refused them. So it refuses, and names `mark`.
 

@@ -6,6 +6,7 @@ import dev.permacode.core.legacy.UnsealedChunks;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -23,6 +24,9 @@ public final class MarkSeals {
   /** In a chunk's metadata, or in that of a field of Arrow's. */
   public static final String KEY = "permacode.seal";
 
+  /** The seal of a chunk that the command has taken over from a file whose mark was a copy. */
+  public static final String OF_COPY = "copy";
+
   /** Python keeps this much of the digest. */
   private static final int DIGEST_BYTES = 16;
 
@@ -31,8 +35,25 @@ public final class MarkSeals {
    *
    * @param encodings their names, in the footer's order
    * @param countsPages whether it has {@code encoding_stats}
+   * @param indexesPages whether it has an offset index
+   * @param isGroupNumbered whether its row group has an {@code ordinal}
+   * @param fileOffset its {@code file_offset}
    */
-  public record Chunk(@Nullable String seal, List<String> encodings, boolean countsPages) {}
+  public record Chunk(
+      @Nullable String seal,
+      List<String> encodings,
+      boolean countsPages,
+      boolean indexesPages,
+      boolean isGroupNumbered,
+      long fileOffset) {
+    /**
+     * Every release has placed chunks in this way. A program that joins files may keep what they
+     * say of their chunks, but places those anew.
+     */
+    public boolean isPlacedByCommand() {
+      return !indexesPages && !isGroupNumbered && fileOffset == 0;
+    }
+  }
 
   private MarkSeals() {}
 
@@ -47,20 +68,37 @@ public final class MarkSeals {
     return HexFormat.of().toHexDigits((int) checksum.getValue());
   }
 
-  /** Spark has no room for a seal, and keeps a mark only in its schema. Its word is taken. */
-  public static boolean isSparksOwn(@Nullable String createdBy, @Nullable String markInTable) {
-    return markInTable == null && createdBy != null && createdBy.startsWith("parquet-mr");
-  }
-
-  /** Whether the command wrote this mark for all of these chunks. */
-  public static boolean areSealed(List<Chunk> chunks, @Nullable String markInTable) {
+  /**
+   * Whether the command or Spark wrote a column's mark for all of these chunks.
+   *
+   * @param keys those of the footer's own metadata
+   */
+  public static boolean isMarkOwn(
+      List<Chunk> chunks,
+      @Nullable String markInTable,
+      @Nullable String createdBy,
+      Collection<String> keys) {
     if (markInTable == null) {
-      return chunks.isEmpty();
+      return chunks.isEmpty() || areSparks(chunks, createdBy, keys);
     }
     String seal = ofChunk(markInTable);
     return chunks.stream().allMatch(it -> seal.equals(it.seal))
-        || chunks.stream()
-            .allMatch(it -> it.seal == null && UnsealedChunks.isOurs(it.encodings, it.countsPages));
+        || chunks.stream().allMatch(UnsealedChunks::isOurs);
+  }
+
+  /**
+   * Spark has no room for a seal, and other programs share its {@code created_by}. But those that
+   * write through parquet-java add a key of their own, and those that append whole row groups drop
+   * the pages' indexes. So does the command, when it adds a column to a file of Spark's.
+   */
+  private static boolean areSparks(
+      List<Chunk> chunks, @Nullable String createdBy, Collection<String> keys) {
+    return createdBy != null
+        && createdBy.startsWith("parquet-mr")
+        && keys.stream().allMatch(key -> key.contains(".spark.") || key.startsWith("permacode."))
+        && chunks.stream().allMatch(it -> it.seal == null)
+        && (chunks.stream().allMatch(Chunk::indexesPages)
+            || chunks.stream().allMatch(Chunk::isPlacedByCommand));
   }
 
   /** Works out Python's seal: the SHA-256 of a column's codes in order, with 0 for a null. */

@@ -9,8 +9,11 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
@@ -21,23 +24,34 @@ import org.jspecify.annotations.Nullable;
 final class FileSeals {
   private FileSeals() {}
 
-  /** The command's. It parses the footer itself, since Spark's reader drops a chunk's metadata. */
-  static boolean areOnChunks(
+  /**
+   * Whether the command or Spark wrote the mark. It parses the footer itself, since Spark's reader
+   * drops a chunk's metadata.
+   */
+  static boolean isMarkOwn(
       FileSystem files, FileStatus file, Predicate<String> isColumn, @Nullable String markInTable)
       throws IOException {
-    byte[] footer = InspectedFiles.footerOf(files, file);
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(InspectedFiles.footerOf(files, file)));
     List<MarkSeals.Chunk> chunks =
-        Util.readFileMetaData(new ByteArrayInputStream(footer)).row_groups.stream()
-            .flatMap(group -> group.columns.stream())
-            .map(chunk -> chunk.meta_data)
-            .filter(it -> isColumn.test(String.join(".", it.path_in_schema)))
-            .filter(it -> it.num_values > (it.statistics == null ? 0 : it.statistics.null_count))
-            .map(FileSeals::describe)
+        footer.row_groups.stream()
+            .flatMap(
+                group ->
+                    group.columns.stream()
+                        .filter(it -> isColumn.test(String.join(".", it.meta_data.path_in_schema)))
+                        .filter(it -> mayHaveCodes(it.meta_data))
+                        .map(it -> describe(group, it)))
             .toList();
-    return MarkSeals.areSealed(chunks, markInTable);
+    List<String> keys = footer.key_value_metadata.stream().map(note -> note.key).toList();
+    return MarkSeals.isMarkOwn(chunks, markInTable, footer.created_by, keys);
   }
 
-  private static MarkSeals.Chunk describe(ColumnMetaData chunk) {
+  private static boolean mayHaveCodes(ColumnMetaData chunk) {
+    return chunk.num_values > (chunk.statistics == null ? 0 : chunk.statistics.null_count);
+  }
+
+  private static MarkSeals.Chunk describe(RowGroup group, ColumnChunk placed) {
+    ColumnMetaData chunk = Objects.requireNonNull(placed.meta_data);
     List<KeyValue> notes = Objects.requireNonNullElse(chunk.key_value_metadata, List.of());
     return new MarkSeals.Chunk(
         notes.stream()
@@ -46,7 +60,10 @@ final class FileSeals {
             .map(note -> note.value)
             .orElse(null),
         chunk.encodings.stream().map(String::valueOf).toList(),
-        chunk.isSetEncoding_stats());
+        chunk.isSetEncoding_stats(),
+        placed.isSetOffset_index_offset(),
+        group.isSetOrdinal(),
+        placed.file_offset);
   }
 
   /** Python's. It reads all of the codes. */

@@ -167,8 +167,7 @@ record Footers(SerializableConfiguration hadoop, String column, boolean checksCo
             Stream.of(footer.get(MarkSeals.inTable(column)), arrows.get(MarkSeals.KEY))
                 .filter(Objects::nonNull)
                 .toList();
-        if (!MarkSeals.isSparksOwn(reader.getFileMetaData().getCreatedBy(), mark)
-            && !FileSeals.areOnChunks(file.getFileSystem(hadoop.value()), status, isColumn, mark)
+        if (!FileSeals.isMarkOwn(file.getFileSystem(hadoop.value()), status, isColumn, mark)
             && (holdsSets(reader) || !FileSeals.fitCodes(seals, reader, isColumn))) {
           found.copies().add("another program has copied the mark of " + file);
         }

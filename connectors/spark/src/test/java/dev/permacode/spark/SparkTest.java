@@ -88,7 +88,8 @@ class SparkTest {
 
   static Stream<Driver> withSqlFunctions() {
     return Stream.concat(
-        onBothSparks(SqlChecks.class), onBothSparks(CountChecks.class, MergeChecks.class));
+        onBothSparks(SqlChecks.class, JoinedFileChecks.class),
+        onBothSparks(CountChecks.class, MergeChecks.class));
   }
 
   @ParameterizedTest

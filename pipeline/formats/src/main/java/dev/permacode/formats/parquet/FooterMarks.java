@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 
 /**
  * The marks that say whose codes a file's columns hold. Each is in the footer under a key of its
@@ -55,12 +57,7 @@ final class FooterMarks {
   static void write(FileMetaData metadata, String column, String mark) {
     Map<String, String> stored = StoredSchemas.asMap(metadata.key_value_metadata);
     stored.put(MarkKeys.inTable(column), mark);
-    String seal = MarkSeals.ofChunk(mark);
-    for (ColumnMetaData chunk : chunksOf(metadata, column).toList()) {
-      Map<String, String> notes = StoredSchemas.asMap(chunk.key_value_metadata);
-      notes.put(MarkSeals.KEY, seal);
-      chunk.setKey_value_metadata(StoredSchemas.asList(notes));
-    }
+    seal(metadata, column, MarkSeals.ofChunk(mark));
     stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.withMark(text, column, mark));
     SparkSchema spark = SparkSchema.parse(stored.get(SparkSchema.KEY));
     if (spark != null) {
@@ -72,6 +69,17 @@ final class FooterMarks {
     metadata.setKey_value_metadata(StoredSchemas.asList(stored));
   }
 
+  /** Puts the seal on each of the column's chunks. */
+  static void seal(FileMetaData metadata, String column, String seal) {
+    for (RowGroup group : metadata.row_groups) {
+      for (ColumnChunk chunk : chunksOf(group, column).toList()) {
+        Map<String, String> notes = StoredSchemas.asMap(chunk.meta_data.key_value_metadata);
+        notes.put(MarkSeals.KEY, seal);
+        chunk.meta_data.setKey_value_metadata(StoredSchemas.asList(notes));
+      }
+    }
+  }
+
   /** Those of the marked columns whose marks are copies, each with any seals of Python's. */
   static Map<String, List<String>> copiesAmong(Collection<String> marked, FileMetaData metadata) {
     Map<String, List<String>> copies = new HashMap<>();
@@ -79,11 +87,14 @@ final class FooterMarks {
       Map<String, String> stored = StoredSchemas.asMap(metadata.key_value_metadata);
       String mark = stored.get(MarkKeys.inTable(column));
       List<MarkSeals.Chunk> chunks =
-          chunksOf(metadata, column)
-              .filter(FooterMarks::mayHaveCodes)
-              .map(FooterMarks::describe)
+          metadata.row_groups.stream()
+              .flatMap(
+                  group ->
+                      chunksOf(group, column)
+                          .filter(it -> mayHaveCodes(it.meta_data))
+                          .map(it -> describe(group, it)))
               .toList();
-      if (!MarkSeals.isSparksOwn(metadata.created_by, mark) && !MarkSeals.areSealed(chunks, mark)) {
+      if (!MarkSeals.isMarkOwn(chunks, mark, metadata.created_by, stored.keySet())) {
         Map<String, String> ofField =
             ArrowSchema.notesOfFields(stored.getOrDefault(ArrowSchema.KEY, ""))
                 .getOrDefault(column, Map.of());
@@ -97,22 +108,23 @@ final class FooterMarks {
     return copies;
   }
 
-  private static Stream<ColumnMetaData> chunksOf(FileMetaData metadata, String column) {
+  private static Stream<ColumnChunk> chunksOf(RowGroup group, String column) {
     List<String> path = List.of(column);
-    return metadata.row_groups.stream()
-        .flatMap(group -> group.columns.stream())
-        .map(chunk -> chunk.meta_data)
-        .filter(chunk -> path.equals(chunk.path_in_schema));
+    return group.columns.stream().filter(chunk -> path.equals(chunk.meta_data.path_in_schema));
   }
 
   private static boolean mayHaveCodes(ColumnMetaData chunk) {
     return chunk.num_values > (chunk.statistics == null ? 0 : chunk.statistics.null_count);
   }
 
-  private static MarkSeals.Chunk describe(ColumnMetaData chunk) {
+  private static MarkSeals.Chunk describe(RowGroup group, ColumnChunk placed) {
+    ColumnMetaData chunk = placed.meta_data;
     return new MarkSeals.Chunk(
         StoredSchemas.asMap(chunk.key_value_metadata).get(MarkSeals.KEY),
         chunk.encodings.stream().map(String::valueOf).toList(),
-        chunk.isSetEncoding_stats());
+        chunk.isSetEncoding_stats(),
+        placed.isSetOffset_index_offset(),
+        group.isSetOrdinal(),
+        placed.file_offset);
   }
 }

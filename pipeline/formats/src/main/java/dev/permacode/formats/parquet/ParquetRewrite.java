@@ -1,5 +1,6 @@
 package dev.permacode.formats.parquet;
 
+import dev.permacode.core.MarkSeals;
 import dev.permacode.core.env.InOrder;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -29,14 +31,24 @@ final class ParquetRewrite implements Rewrite {
   private record Kept(FileMetaData metadata, Map<String, Integer> newFieldIds) {}
 
   private final Source source;
+
+  /** The columns whose marks are copies. */
+  private final Set<String> copiedMarks;
+
   private final List<String> originals;
   private final NewColumn kind;
   private final Layout layout;
   private final Spare<Kept> keptTable;
 
   ParquetRewrite(
-      Source source, Spare<Footer> footers, List<String> originals, NewColumn kind, Layout layout) {
+      Source source,
+      Spare<Footer> footers,
+      Set<String> copiedMarks,
+      List<String> originals,
+      NewColumn kind,
+      Layout layout) {
     this.source = source;
+    this.copiedMarks = copiedMarks;
     this.originals = originals;
     this.kind = kind;
     this.layout = layout;
@@ -68,6 +80,8 @@ final class ParquetRewrite implements Rewrite {
   }
 
   private void prepareToCopy(Footer footer) {
+    // The output has our layout, in which a copied mark could pass for the chunks' own.
+    copiedMarks.forEach(column -> FooterMarks.seal(footer.metadata(), column, MarkSeals.OF_COPY));
     try (RangeReader file = new RangeReader(source)) {
       ChunkLengths.mend(footer, file);
     }

@@ -82,6 +82,7 @@ class ParquetRows implements TableFile {
 
   @Override
   public final Rewrite rewrite(List<Input> columns, NewColumn kind, Input.Layout layout) {
-    return new ParquetRewrite(source, footers, Columns.namesOf(columns), kind, layout);
+    return new ParquetRewrite(
+        source, footers, copiedMarks.keySet(), Columns.namesOf(columns), kind, layout);
   }
 }

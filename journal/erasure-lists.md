@@ -30,6 +30,8 @@ An erasure is first a file in the witness, and nothing calls it off. `ErasureKee
   Nodes remember the last id too. A noted list that can't be read stops decodes, and that is the second use of `--erase-again`.
 - **That a list's digest could be its id.** If a list is committed before all of its codes are given, the same erasure later would count as done. The id changes if the places differ.
 - **That an id in a spelling of its own is never erased.** A history with another rule can erase it, and the id would then get a second code. The rule's locked copy of it is now used whenever it decodes to null.
+- **That a value has one code in all copies.** After a loss it is loaded again under a second, and a backup of the lost history still has the first. A tester (a model) brought it back that way.
+  So a list also names the ranges that its history had retired. A copy that has codes there holds each of those strings against the fingerprints, and every other copy pays nothing. Gaps of imports are left out, since they can span a whole dictionary.
 - **That each step of a `resume` could wait for a listing of its own.** With a slow witness each retry used up one step's result and timed out at the next. Finished work is now kept for a minute.
 
 ## What is left of the times

@@ -196,6 +196,8 @@ These changed when `--witness none` went, and [lists](../erasure-lists.md) and [
 | `CutOffNodeTest` | Three expected failures must pass. |
 | `HistoriesDrill`, `Lifetime` | Stricter: no erasure is ever given up. The drill erases any code, and not only the last. |
 | The script `drop-forgets-an-erasure-that-only-nodes-knew` | It names a witness, and no longer needs `resume` to be refused first. |
+| `Ledger.mayDecode`, after the second reading | A null is right from when the erasure's list is in the witness, and not only from its commit. A seed had read one between the two. |
+| `EarlierErasuresTest`, after the second reading | It waits for a clean `status`, which now tells of lists that are yet to be written. `LostErasuresTest` has a leader that starts while the witness is away. `DatedErasuresTest` shows that older disks decode nothing while they lack an erasure with no list. |
 | `FullNodesTest`'s set-up | In seed 3, now another run, a late copy came in two files, which the node could rewrite, so it had no file to give up. Of 40 seeds that was the only one. Such a node now gets another's single file first, and all three must still give theirs up. |
 | `BackupsTest.anEarlierVersionIsErasedFromByTheNewestRule` | Before the `resume` a dry run must find the value, and `erase` is refused. It erases after that. |
 

@@ -34,12 +34,11 @@ final class EarlierErasuresTest extends StoredClusterBench {
   }
 
   @Test
-  void anotherClusterKnowsOfThemAsSoonAsTheClusterHasStarted() throws Exception {
+  void anotherClusterKnowsOfThemAsSoonAsStatusIsClean() throws Exception {
     Path witness = Files.createDirectory(folder.resolve("witness"));
     try (TestCluster other = TestCluster.of(1, "--witness", witness);
         TestCluster cluster = new TestCluster()) {
-      upgradeAfterAnErasure(cluster);
-      awaitTheList();
+      awaitACleanStatus(upgradeAfterAnErasure(cluster));
       cluster.signal("KILL", 0, 1, 2);
 
       Cli cli = cliOf(other);
@@ -47,9 +46,9 @@ final class EarlierErasuresTest extends StoredClusterBench {
     }
   }
 
-  /** The leader writes it by itself, and then marks that none is missing. */
-  private void awaitTheList() throws Exception {
-    Cli.waitUntil(() -> !filesNamed(folder.resolve("witness"), ".*\\.listed").isEmpty());
+  /** As the upgrade's steps say. It has a problem until the leader has written the lists. */
+  private static void awaitACleanStatus(Cli cli) throws Exception {
+    Cli.waitUntil(() -> cli.run("status", "--json").json().get("problems").isEmpty());
   }
 
   private static void assertThatARestoreFromBeforeHidesTheName(Cli cli) throws Exception {
@@ -74,7 +73,7 @@ final class EarlierErasuresTest extends StoredClusterBench {
       cli.run("backup", "d", "--to", "mixed").succeeded();
       assertThat(filesWithTheName("mixed")).isEmpty();
 
-      awaitTheList();
+      awaitACleanStatus(cli);
       cli.run("drop", "d", "--confirm", "d").succeeded();
       assertThatARestoreFromBeforeHidesTheName(cli);
       cli.run("drop", "d", "--confirm", "d").succeeded();

@@ -2,24 +2,26 @@ package dev.permacode.records;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.wire.Tag;
-import java.util.Arrays;
+import java.util.List;
 
 /**
- * One erasure, as a file of the witness. It fits every copy and history of its dictionary, since a
- * string is erased only where it has both the code and the fingerprint.
+ * One erasure, as a file of the witness. It fits every copy and history of its dictionary, since it
+ * tells a string by its fingerprint. The codes only say where to look.
  *
  * @param codes rising
  * @param fingerprints of each code's string, keyed by the dictionary's seed, which the witness
  *     lacks
+ * @param retired the codes that its history had given up. Under one of those, a copy of the lost
+ *     history may have the same string.
  */
 public record ErasureList(
-    @Tag(value = 1, since = 6) long[] codes, @Tag(value = 2, since = 6) long[] fingerprints) {
+    @Tag(value = 1, since = 6) long[] codes,
+    @Tag(value = 2, since = 6) long[] fingerprints,
+    @Tag(value = 3, since = 6) List<Retired> retired) {
+  /** The codes above one and up to another. */
+  public record Retired(@Tag(1) long after, @Tag(2) long upTo) {}
+
   public long digest() {
     return Digests.fold(Digests.fold(0, codes), fingerprints);
-  }
-
-  public boolean has(long code, long fingerprint) {
-    int index = Arrays.binarySearch(codes, code);
-    return index >= 0 && fingerprints[index] == fingerprint;
   }
 }

@@ -25,21 +25,19 @@ final class ErasurePlants {
               "test LostErasuresTest aListHitsNoOtherStringThatHasItsCode",
               new Edit(
                   "server.lease.HiddenStrings",
-                  "fingerprints[i] == fingerprint.getAsLong()",
+                  "hidden.has(hash.fingerprint(strings, row))",
                   "true")),
           new Plant(
               "a list erases any string that has its code",
               "test LostErasuresTest aListHitsNoOtherStringThatHasItsCode",
-              new Edit(
-                  "server.leader.ListedStrings",
-                  "list.has(found.codes()[row], found.fingerprints()[row])",
-                  "true")),
+              new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "true")),
           new Plant(
               "a list is committed with none of its strings",
-              new Edit(
-                  "server.leader.ListedStrings",
-                  "list.has(found.codes()[row], found.fingerprints()[row])",
-                  "false")),
+              new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "false")),
+          new Plant(
+              "a list misses a value's lost code",
+              "test LostErasuresTest aValueIsErasedUnderItsLostCodeToo",
+              new Edit("server.leader.ListedStrings", "it.retired() > 0", "false")),
           new Plant(
               "a new witness gets no lists",
               "test LostErasuresTest aNewWitnessGetsEveryListFromTheCatalog",

@@ -177,6 +177,55 @@ class LostErasuresTest extends OperatedCluster {
   }
 
   @Test
+  void aValueIsErasedUnderItsLostCodeToo() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, PERSON);
+    load(IDS, "cy");
+    backUp(IDS);
+    restore(old);
+    call(it -> it.resume(IDS, 1L << 40));
+    assertThat(load(IDS, PERSON)).isGreaterThan(4);
+    erase(PERSON);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 4, 3, 4)))
+        .containsExactly(null, "cy");
+
+    call(it -> it.resume(IDS, 1L << 41));
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 4, 3, 4)))
+        .containsExactly(null, "cy");
+    scene.world.runFor(A_WHILE);
+    assertThat(isOnAnyDisk(PERSON)).isFalse();
+  }
+
+  @Test
+  void aLeaderThatStartsWithoutTheWitnessDecodesAndWritesTheListsOnceItIsBack() {
+    erase("ann");
+    cluster.witness.files().keySet().removeAll(lists());
+    cluster.witness.setHealth(Health.FAILING);
+    restore(scene.copyDisks());
+    assertOnlyAnnIsErased();
+
+    cluster.witness.setHealth(Health.SOUND);
+    scene.awaitStatus(status -> status.problems().isEmpty());
+    assertThat(lists()).hasSize(1);
+  }
+
+  @Test
+  void statusTellsOfAnErasureUntilTheWitnessHasItsList() {
+    erase("ann");
+    cluster.witness.files().keySet().removeAll(lists());
+    scene.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(call(Permacode::status).problems())
+        .singleElement()
+        .asString()
+        .contains("lacks the lists");
+    scene.awaitStatus(status -> status.problems().isEmpty());
+    assertThat(lists()).hasSize(1);
+  }
+
+  @Test
   void aListHoldsNeitherTheValueNorItsHash() {
     load(IDS, PERSON);
     erase(PERSON);
@@ -210,7 +259,7 @@ class LostErasuresTest extends OperatedCluster {
     List<Drive.Image> old = scene.copyDisks();
     erase("ann");
     cluster.hosts().forEach(Host::losePower);
-    lists().forEach(cluster.witness.files()::remove);
+    cluster.witness.files().keySet().removeAll(lists());
     if (inAnotherCluster) {
       foundAnotherCluster();
       restoreBackupAs(IDS);

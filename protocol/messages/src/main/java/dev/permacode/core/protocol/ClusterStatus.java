@@ -34,7 +34,7 @@ public record ClusterStatus(
 
   /** How the leader finds the witness. */
   public enum WitnessState {
-    /** The cluster has none, or no leader. */
+    /** There is no leader to tell. */
     @Tag(0)
     NONE,
     @Tag(1)
@@ -68,6 +68,23 @@ public record ClusterStatus(
         formatLevel,
         absentVoters,
         state,
+        workers);
+  }
+
+  /** For problems that don't hold loads up. */
+  public ClusterStatus withProblems(List<String> more) {
+    return new ClusterStatus(
+        cluster,
+        leader,
+        ready,
+        Stream.concat(problems.stream(), more.stream()).toList(),
+        nodes,
+        dictionaries,
+        loads,
+        history,
+        formatLevel,
+        absentVoters,
+        witness,
         workers);
   }
 

@@ -369,8 +369,40 @@ public final class ErasureKeeper {
       return !(mayCommit(spec.id())
               ? lacked.isEmpty()
               : catalog.lackedLists(spec.id()).containsAll(lacked))
-          || !listing.lists(spec.origin()).containsAll(catalog.erasureLists(spec.id()))
-          || markToWrite(spec, listing).isPresent();
+          || !isListed(spec, listing);
+    }
+  }
+
+  private boolean isListed(DictionarySpec spec, ErasureFiles.Listing listing) {
+    return listing.lists(spec.origin()).containsAll(catalog.erasureLists(spec.id()))
+        && markToWrite(spec, listing).isEmpty();
+  }
+
+  /** For status: the dictionaries whose erasures a restore could still undo. */
+  List<String> problems() {
+    if (unlistedIn(ErasureFiles.Listing.EMPTY).isEmpty()) {
+      return List.of();
+    }
+    return unlistedIn(
+            watch
+                .renewedIfOlder(RECENT, PATIENCE)
+                .map(ListWatch.Look::listing)
+                .orElse(ErasureFiles.Listing.EMPTY))
+        .stream()
+        .map(
+            name ->
+                "The witness lacks the lists of some erasures of '%s'. The leader is writing them, which needs a replica of each shard. Until then, don't drop it, or restore an older backup of it."
+                    .formatted(name))
+        .toList();
+  }
+
+  private List<String> unlistedIn(ErasureFiles.Listing listing) {
+    synchronized (catalog) {
+      return catalog.topology().layouts().stream()
+          .map(Layout::spec)
+          .filter(it -> !catalog.isRestoring(it.id()) && !isListed(it, listing))
+          .map(DictionarySpec::name)
+          .toList();
     }
   }
 

@@ -13,6 +13,7 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.ErasureList;
 import dev.permacode.server.catalog.Facts;
+import dev.permacode.server.witness.ErasedValues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +38,7 @@ import java.util.stream.LongStream;
  */
 final class ListedStrings {
   private static final int MOST_IN_A_REQUEST = 8192;
+  private static final int CODES_AT_A_TIME = 1 << 18;
   private static final int REQUESTS_AT_ONCE = 16;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -60,19 +62,43 @@ final class ListedStrings {
             .sorted(Comparator.comparingLong(row -> found.codes()[row]))
             .mapToInt(row -> row)
             .toArray();
-    return new ErasureList(pick(found.codes(), byCode), pick(found.fingerprints(), byCode));
+    return new ErasureList(
+        pick(found.codes(), byCode),
+        pick(found.fingerprints(), byCode),
+        office.catalog.lineage(dictionary).resumptions().stream()
+            .filter(it -> it.retired() > 0)
+            .map(it -> new ErasureList.Retired(it.sizeBefore(), it.size()))
+            .toList());
   }
 
-  /** Of the list's strings that this history has under the same codes. */
+  /**
+   * Of the list's strings that this history has: under the same codes, or under ones that the
+   * list's history had retired.
+   */
   ErasedPlaces placesOf(ErasureList list) {
-    long[] positions = positionsOf(list.codes());
-    ErasedPlaces all = new ErasedPlaces(shardsOf(positions, false), positions);
-    Reply.Fingerprints found = fingerprintsOf(all);
-    int[] same =
-        IntStream.range(0, positions.length)
-            .filter(row -> list.has(found.codes()[row], found.fingerprints()[row]))
-            .toArray();
-    return new ErasedPlaces(pick(all.shards(), same), pick(positions, same));
+    ErasedValues erased = ErasedValues.NONE.plus(List.of(list));
+    Lineage history = office.catalog.lineage(dictionary);
+    LongStream.Builder found = LongStream.builder();
+    positionsAmong(list.codes(), erased).forEach(found);
+    for (ErasureList.Retired range : list.retired()) {
+      long end = Math.min(range.upTo(), at.size());
+      for (long first = history.firstInUseAbove(range.after()); first <= end; ) {
+        long last = Math.min(end, first + CODES_AT_A_TIME - 1);
+        positionsAmong(LongStream.rangeClosed(first, last).toArray(), erased).forEach(found);
+        first = history.firstInUseAbove(last);
+      }
+    }
+    long[] positions = found.build().sorted().distinct().toArray();
+    return new ErasedPlaces(shardsOf(positions, false), positions);
+  }
+
+  private LongStream positionsAmong(long[] codes, ErasedValues erased) {
+    long[] positions = positionsOf(codes);
+    long[] fingerprints =
+        fingerprintsOf(new ErasedPlaces(shardsOf(positions, false), positions)).fingerprints();
+    return IntStream.range(0, positions.length)
+        .filter(row -> erased.has(fingerprints[row]))
+        .mapToLong(row -> positions[row]);
   }
 
   /** In rising order, of those rising codes that are in use. */

@@ -11,17 +11,16 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.ErasureList;
+import dev.permacode.server.witness.ErasedValues;
 import dev.permacode.server.witness.ErasureFiles;
 import dev.permacode.storage.Erased;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,43 +32,8 @@ import java.util.stream.Stream;
 public final class HiddenStrings {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  /**
-   * Some lists as one. Two histories may have given one code to different strings, so a code may
-   * repeat.
-   */
-  private record Merged(Set<Long> ids, long[] codes, long[] fingerprints) {
-    static final Merged NONE = new Merged(Set.of(), new long[0], new long[0]);
-
-    Merged plus(long id, ErasureList list) {
-      long[] allCodes = new long[codes.length + list.codes().length];
-      long[] allPrints = new long[allCodes.length];
-      for (int i = 0, own = 0; i < allCodes.length; i++) {
-        int other = i - own;
-        boolean takesOwn =
-            own < codes.length
-                && (other == list.codes().length || codes[own] <= list.codes()[other]);
-        allCodes[i] = takesOwn ? codes[own] : list.codes()[other];
-        allPrints[i] = takesOwn ? fingerprints[own++] : list.fingerprints()[other];
-      }
-      return new Merged(
-          Stream.concat(ids.stream(), Stream.of(id)).collect(Collectors.toUnmodifiableSet()),
-          allCodes,
-          allPrints);
-    }
-
-    /** A fingerprint is dear, so it is worked out only for a code that is listed. */
-    boolean has(long code, LongSupplier fingerprint) {
-      int first = Arrays.binarySearch(codes, code);
-      while (first > 0 && codes[first - 1] == code) {
-        first--;
-      }
-      for (int i = first; i >= 0 && i < codes.length && codes[i] == code; i++) {
-        if (fingerprints[i] == fingerprint.getAsLong()) {
-          return true;
-        }
-      }
-      return false;
-    }
+  private record Merged(Set<Long> ids, ErasedValues values) {
+    static final Merged NONE = new Merged(Set.of(), ErasedValues.NONE);
   }
 
   private final Scheduler scheduler;
@@ -97,7 +61,7 @@ public final class HiddenStrings {
       merged = Merged.NONE;
       return blocks;
     }
-    Merged hidden = including(lists);
+    ErasedValues hidden = including(lists).values();
     long[] positions = PackedCodes.unpack(decode.codes(), decode.count());
     List<byte[]> shown = new ArrayList<>();
     int first = 0;
@@ -110,13 +74,13 @@ public final class HiddenStrings {
   }
 
   /** Empty if it has none of them. */
-  private Optional<Strings> without(Merged hidden, Strings strings, long[] positions, int first) {
+  private Optional<Strings> without(
+      ErasedValues hidden, Strings strings, long[] positions, int first) {
     IntPredicate isHidden =
         row ->
             !strings.isErased(row)
-                && hidden.has(
-                    strings.label(row).codeAt(positions[first + row]),
-                    () -> hash.fingerprint(strings, row));
+                && hidden.mayHave(strings.label(row).codeAt(positions[first + row]))
+                && hidden.has(hash.fingerprint(strings, row));
     return IntStream.range(0, strings.count()).anyMatch(isHidden)
         ? Optional.of(Erased.blanked(strings, isHidden))
         : Optional.empty();
@@ -149,12 +113,17 @@ public final class HiddenStrings {
   }
 
   private boolean read(List<Long> lists) {
-    for (long id : lists) {
-      Merged before = merged;
-      if (!before.ids().contains(id)) {
-        merged = before.plus(id, files.read(origin, id));
-      }
-    }
+    Merged before = merged;
+    List<ErasureList> more =
+        lists.stream()
+            .filter(id -> !before.ids().contains(id))
+            .map(id -> files.read(origin, id))
+            .toList();
+    merged =
+        new Merged(
+            Stream.concat(before.ids().stream(), lists.stream())
+                .collect(Collectors.toUnmodifiableSet()),
+            before.values().plus(more));
     return true;
   }
 }

@@ -62,6 +62,9 @@ public final class Ledger {
   private final Map<String, Integer> erasedIn = new TreeMap<>();
   private final Set<String> proposedToErase = new HashSet<>();
 
+  /** The codes whose erasure has its list in the witness, and so may hold before it commits. */
+  private final Set<Long> listed = new HashSet<>();
+
   /** Where each string is stored: at the code that a load would have given it. */
   private final Map<Long, String> byPosition = new HashMap<>();
 
@@ -117,6 +120,10 @@ public final class Ledger {
     }
   }
 
+  void noteListed(long[] codes) {
+    Arrays.stream(codes).forEach(listed::add);
+  }
+
   void proposeToErase(long[] positions) {
     Arrays.stream(positions)
         .mapToObj(byPosition::get)
@@ -139,7 +146,7 @@ public final class Ledger {
   /** A node that has yet to hear of a later erasure may still give the value. */
   public boolean mayDecode(long code, long version, @Nullable String decoded) {
     return decoded == null
-        ? isErased(value(code), latest())
+        ? listed.contains(code) || isErased(value(code), latest())
         : decoded.equals(value(code)) && !isErased(decoded, version);
   }
 

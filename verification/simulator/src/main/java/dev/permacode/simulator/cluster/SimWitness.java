@@ -2,6 +2,7 @@ package dev.permacode.simulator.cluster;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.server.witness.WitnessStore;
@@ -9,6 +10,7 @@ import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +36,9 @@ public final class SimWitness {
     /** An empty folder is in its place, and takes writes. */
     UNMOUNTED
   }
+
+  /** Is told of each erasure's list as it lands, with its origin. */
+  BiConsumer<Long, ErasureList> onList = (_, _) -> {};
 
   private final World world;
   private final SortedMap<String, byte[]> files = new TreeMap<>();
@@ -213,6 +219,11 @@ public final class SimWitness {
       }
       inSight().putIfAbsent(prefix + name, bytes);
       writes++;
+      if (name.endsWith(".erased")) {
+        onList.accept(
+            HexFormat.fromHexDigitsToLong(name, 0, 16),
+            Frame.decode(ErasureList.class, bytes, name));
+      }
       if (cutsOffWriters) {
         cutOff.add(process.host());
       }

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.records.Command;
+import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.Facts;
@@ -170,6 +171,17 @@ public final class Truth implements Observer {
           .forEach(each -> each.proposeToErase(erase.places().positions()));
     }
     observers.forEach(observer -> observer.proposed(command));
+  }
+
+  void listed(long origin, ErasureList list) {
+    ledgers().stream()
+        .filter(
+            each ->
+                catalog
+                    .layout(each.dictionary)
+                    .filter(it -> it.spec().origin() == origin)
+                    .isPresent())
+        .forEach(each -> each.noteListed(list.codes()));
   }
 
   void apply(byte[] bytes) {

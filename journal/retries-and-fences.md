@@ -16,7 +16,19 @@ A retry has all of the failed run's inputs, and its number of parts. Anything el
 | A run that fails while listing owes nothing | The folder was still being written, and the retry names one file |
 
 Our first version compared names alone, and a tester (a model) passed it with the next hour, whose files were also called `data_0.csv`, and with a file that a restarted copy had emptied. So the listing now has each file's real place too.
-Comparing sizes as well would catch a copy that has got halfway. But it would refuse the usual repair of one bad line, and a first run takes such a file too, so that stays [a limit](bugs/damage-that-leaves-a-sound-file.md).
+Our second version took only a file of 0 bytes for emptied, because comparing sizes refuses the usual repair of one bad line. That was the wrong trade. The tester passed it with a file that had only its header, with an empty `.gz`, and with a backfill, which had a comparison of its own.
+
+| What an input must keep | |
+|---|---|
+| Some bytes, or some rows | A copy that has got halfway passes. |
+| Its number of rows, or its checksum | The listing is written before anything is read, and a damaged file can't be counted. |
+| Its exact size | It refuses a half-copied file that has since arrived whole, where no row is at stake. |
+| **At least its size** | A repair that shortens a file takes the next revision. A rewrite with fewer rows and no fewer bytes passes, and the manual says so. |
+
+`StandIn.shortfall` now judges both a retry and a backfill.
+
+A command asks the cluster before it uses standard input up, so a run that can't connect has no size for it. `-` is now among its PATHs, and only a retry with bytes from there has that PATH.
+Refusing every piped retry of such a run would also catch a pipe that was half used up, but would refuse the plain retry after a kill.
 
 The first version also wrote the PATHs in a second note, and not at all for `--own-files` until a worker began to read. A run that failed sooner owed nothing. They are now in the first note, which saves a request.
 
@@ -72,6 +84,7 @@ Asking with `Accept-Encoding: gzip` would make Google Cloud Storage send a packe
 ## Tests
 
 The output model now gives bitmaps both kinds of names, holds them to KEPT like any other file, no longer excuses new names or other parts in MISSED, and brings back the notes of finished runs.
+A partition's inputs lie below the whole table's, as real ones do, so that its backfills still make failed partitions good.
 It takes the record in `done/` for the moment at which a run begins to leave, as it took the first deleted note.
 
 The script that showed the stalled deletion waited for a DELETE of the group's file, which is no longer sent. It now holds the request that publishes the empty bitmap instead.

@@ -91,14 +91,25 @@ final class OutputTest extends Workbench {
   }
 
   @Test
-  void aFileThatHasLostItsBytesMakesNoFailedLoadGood() throws Exception {
+  void aFileThatHasLostRowsMakesNoFailedLoadGood() throws Exception {
     write("hour/a.txt", "ann\n");
-    write("hour/b.txt", "bob\n");
+    write("hour/b.txt", "bob\ncy\n");
     run("load", "hour", "--out", "out", "--max-new", 0).failed(1);
-    write("hour/b.txt", "");
-    run("load", "hour", "--out", "out").failed(1, "lacks 1 of its 2");
-    write("hour/b.txt", "bob\n");
+    for (String left : List.of("", "bob\n")) {
+      write("hour/b.txt", left);
+      run("load", "hour", "--out", "out").failed(1, "7 bytes in b.txt", "--revision 2");
+    }
+    write("hour/b.txt", "bob\ncy\n");
     run("load", "hour", "--out", "out").succeeded();
+  }
+
+  @Test
+  void aLoadThatFailedBeforeItReadStandardInputIsMadeGoodOnlyBySome() throws Exception {
+    cli.start("load", "absent", "-", "--out", "out").feed("").await().failed(1);
+    start("load", "-", "--out", "out").feed("").await().failed(1, "standard input");
+    run("load", "in", "--out", "out").failed(1, "standard input");
+    start("load", "-", "--out", "out").feed("ann\n").await().succeeded();
+    assertThat(recordsIn("out", "open")).isEmpty();
   }
 
   @Test

@@ -114,10 +114,13 @@ final class OutputOptions {
     Set<OutputRequest.Option> chosen =
         Stream.of(OutputRequest.Option.values()).filter(this::isChosen).collect(Collectors.toSet());
     return new OutputRequest(name, revisionOf(id), part, chosen)
-        .withPaths(
-            isFolder()
-                ? locationsOf(paths).stream().map(OutputRequest::digestOf).toList()
-                : List.of());
+        .withPaths(isFolder() ? paths.stream().map(this::digestOf).toList() : List.of());
+  }
+
+  private String digestOf(String path) {
+    return path.equals(PathOptions.STANDARD_STREAM)
+        ? OutputRequest.STANDARD_INPUT
+        : OutputRequest.digestOf(invocation.location(path));
   }
 
   @Nullable Location folder() {

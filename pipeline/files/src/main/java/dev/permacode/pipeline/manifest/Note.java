@@ -50,11 +50,17 @@ public record Note(
    * @param startedMicros when a {@code bitmap} or {@code export} started, by its own clock; or 0
    * @param names of its files below DIR. A {@link #LISTED} note, which anyone may read, has digests
    *     of them. A {@link #FIRST} or {@link #GIVEN} note has digests of the PATHs.
-   * @param places in a {@link #LISTED} note, a digest of where each input really is. It is empty
-   *     for a file with no bytes.
+   * @param inputs in a {@link #LISTED} note, one for each name. Up to 0.6.0 there were none.
    */
   public record Work(
-      int parts, long startedMicros, List<String> names, Optional<List<String>> places) {}
+      int parts, long startedMicros, List<String> names, Optional<List<Input>> inputs) {}
+
+  /**
+   * An input as a run found it.
+   *
+   * @param place a digest of where it really is
+   */
+  public record Input(String place, long bytes) {}
 
   private static final String LABEL = "[\\w=+@-]{0,64}";
   private static final Pattern NAME =

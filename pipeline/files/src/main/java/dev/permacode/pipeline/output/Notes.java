@@ -83,13 +83,12 @@ final class Notes {
             parts,
             startedMicros,
             files.stream().map(file -> Job.digestOf(file.name())).toList(),
-            Optional.of(files.stream().map(Notes::placeOf).toList()));
+            Optional.of(files.stream().map(Notes::inputOf).toList()));
     writeWork(first.at(0, Note.LISTED), listing, Audience.EVERYONE);
   }
 
-  /** A file with no bytes, as a copy that has begun again leaves, stands in for no other. */
-  private static String placeOf(InputFile file) {
-    return file.source().sizeBytes() == 0 ? "" : Job.digestOf(file.real());
+  static Note.Input inputOf(InputFile file) {
+    return new Note.Input(Job.digestOf(file.real()), file.source().sizeBytes());
   }
 
   /** Readers heed no note that is below their folder's floor. */
@@ -148,10 +147,6 @@ final class Notes {
       works.put(inTop, work);
     }
     return work;
-  }
-
-  Optional<Note.Work> listing() {
-    return Optional.ofNullable(listing);
   }
 
   /** Whether that run, which has published, is known to have begun after this one. */

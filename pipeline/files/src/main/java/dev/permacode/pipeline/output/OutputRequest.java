@@ -22,6 +22,9 @@ public record OutputRequest(
     Set<Option> options,
     Set<String> foldersOfParts,
     List<String> paths) {
+  /** What {@link #paths} has for the PATH {@code -}. */
+  public static final String STANDARD_INPUT = "-";
+
   private static final String OR_ITS_TOP = ":";
 
   public enum Option {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a run may stand in for the unfinished runs of its id and revision, whose notes it
- * would end. It needs all of their inputs, and their number of parts. This also keeps a run off the
- * names of its load's other parts.
+ * would end. It needs all of their inputs, none of them smaller, and their number of parts. This
+ * also keeps a run off the names of its load's other parts.
  */
 final class StandIn {
   private final OutputFolder top;
@@ -33,8 +34,7 @@ final class StandIn {
   private final Notes notes;
   private final LogWriter writer;
   private final Set<String> names;
-  private final List<OutputPlan.File> written;
-
+  private final Set<String> written;
   private final @Nullable Inputs inputs;
 
   StandIn(FolderOutlet outlet, OutputPlan plan) {
@@ -43,8 +43,7 @@ final class StandIn {
     notes = outlet.notes;
     writer = outlet.writer;
     inputs = outlet.inputs;
-    written = plan.files();
-
+    written = plan.files().stream().map(OutputPlan.File::name).collect(toSet());
     names = plan.namesOfJob().collect(toSet());
   }
 
@@ -80,18 +79,17 @@ final class StandIn {
         .toList();
   }
 
-  /** Once this run has published, a partition's own run may have nothing left to add. */
+  /** Once this run has published what a retry would have, a partition's own run can add nothing. */
   void relieveRunsOf(FolderChange partition) throws IOException {
     String below = partition.target.below();
     for (Note note : partition.listingsOfOwnRuns()) {
-      Note.Work work = partition.folder.workOf(note);
-      Set<String> published =
-          written.stream()
-              .map(OutputPlan.File::name)
-              .filter(name -> name.startsWith(below))
-              .map(name -> Job.digestOf(name.substring(below.length())))
-              .collect(toSet());
-      if (work != null && work.parts() == 1 && published.containsAll(work.names())) {
+      Note.Work listed = partition.folder.workOf(note);
+      List<InputFile> published =
+          inputFiles().stream()
+              .filter(file -> file.name().startsWith(below) && written.contains(file.name()))
+              .map(file -> file.renamed(file.name().substring(below.length())))
+              .toList();
+      if (listed != null && listed.parts() == 1 && shortfall(published, listed, false).isEmpty()) {
         partition.folder.write(note.at(0, Note.REPLAY));
       }
     }
@@ -139,7 +137,7 @@ final class StandIn {
       return Optional.of(
           "had other inputs (this lacks %s)".formatted(FolderChange.describe(lacking)));
     } else if (listed.isPresent()) {
-      return differenceFrom(listed.get(), named.isPresent());
+      return shortfall(inputFiles(), listed.get(), named.isPresent());
     } else if (named.isPresent()) {
       return Optional.empty();
     } else if (ofRun.stream().anyMatch(note -> note.files() > names.size())) {
@@ -148,36 +146,55 @@ final class StandIn {
     } else if (!ofRun.getFirst().command().equals(request.command())) {
       return Optional.of("was another command");
     }
-    return given.filter(it -> !readsAll(it.names())).map(_ -> "had other PATHs");
+    List<String> paths = given.map(Note.Work::names).orElse(List.of());
+    // A pipe that an earlier try has used up, or whose writer has gone, gives no bytes.
+    if (paths.contains(OutputRequest.STANDARD_INPUT) && !hasPipedBytes()) {
+      return Optional.of("was given standard input (this has nothing from there)");
+    }
+    return readsAll(paths) ? Optional.empty() : Optional.of("had other PATHs");
   }
 
-  /** Another hour's files may have the same names, so each must be in the same place too. */
-  private Optional<String> differenceFrom(Note.Work listed, boolean hasItsNames) {
-    Map<String, String> own = notes.listing().map(StandIn::placesByName).orElse(Map.of());
-    Map<String, String> then = placesByName(listed);
-    long lacking =
-        then.entrySet().stream()
-            .filter(
-                input ->
-                    own.containsKey(input.getKey())
-                        ? !input.getValue().isEmpty()
-                            && !input.getValue().equals(own.get(input.getKey()))
-                        : !hasItsNames)
-            .count();
+  private boolean hasPipedBytes() {
+    return inputFiles().stream()
+        .anyMatch(file -> file.real() == null && file.source().sizeBytes() > 0);
+  }
+
+  /**
+   * What the files lack of a run's listed inputs. Both a retry and a backfill are judged by this.
+   *
+   * @param absenceIsJudged whether the caller has found a reason for each name that the files lack
+   */
+  private static Optional<String> shortfall(
+      List<InputFile> files, Note.Work listed, boolean absenceIsJudged) {
+    Map<String, InputFile> byDigest = new HashMap<>();
+    files.forEach(file -> byDigest.put(Job.digestOf(file.name()), file));
+    int lacking = 0;
+    for (int i = 0; i < listed.names().size(); i++) {
+      InputFile file = byDigest.get(listed.names().get(i));
+      if (file == null) {
+        lacking += absenceIsJudged ? 0 : 1;
+      } else if (listed.inputs().isPresent()) {
+        Note.Input then = listed.inputs().get().get(i);
+        Note.Input now = Notes.inputOf(file);
+        // Another hour's file may have the same name. A copy that has begun again is shorter.
+        if (!now.place().equals(then.place())) {
+          lacking++;
+        } else if (now.bytes() < then.bytes()) {
+          return Optional.of(
+              "had more input (%,d bytes in %s, where this has %,d)"
+                  .formatted(then.bytes(), file.name(), now.bytes()));
+        }
+      }
+    }
     return lacking == 0
         ? Optional.empty()
         : Optional.of(
-            "had other inputs (this lacks %,d of its %,d)".formatted(lacking, then.size()));
+            "had other inputs (this lacks %,d of its %,d)"
+                .formatted(lacking, listed.names().size()));
   }
 
-  /** A listing of 0.6.0 or earlier has no places. */
-  private static Map<String, String> placesByName(Note.Work listed) {
-    Map<String, String> places = new HashMap<>();
-    for (int i = 0; i < listed.names().size(); i++) {
-      places.put(
-          listed.names().get(i), listed.places().isEmpty() ? "" : listed.places().get().get(i));
-    }
-    return places;
+  private List<InputFile> inputFiles() {
+    return inputs == null ? List.of() : inputs.files();
   }
 
   private Optional<Note.Work> workAmong(List<Note> ofRun, Predicate<Note> kind) throws IOException {

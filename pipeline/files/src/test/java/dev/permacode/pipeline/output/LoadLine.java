@@ -131,8 +131,9 @@ record LoadLine(
         + (row.name.contains(".") ? "" : ".txt");
   }
 
+  /** A partition's own run reads the files that a backfill from the same folder finds below it. */
   private Location newLanding() {
-    return new ObjectStore().at("/" + from.replaceAll("#.*", ""));
+    return new ObjectStore().at("/" + from.replaceAll("#.*", "") + "/" + out);
   }
 
   private Location land(int part) throws IOException {

@@ -339,6 +339,24 @@ final class NotesTest extends OneLake {
     assertHolds("eu/a eu/b");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"eu/a eu/b", "eu/a eu/b=long --from archive"})
+  void aBackfillIsHeldToTheSizesAndPlacesOfAFailedHoursFiles(String backfill) {
+    failAtCommit("a b=long --out out/eu");
+    load(backfill);
+    assertUnreadable("out", "failed");
+  }
+
+  @Test
+  void anInputMayGrowBeforeTheRetryButNotShrink() throws IOException {
+    failAtCommit("a b=yy");
+    assertThat(lake.alone(LoadLine.of("a=grown b=y")))
+        .contains("3 bytes in b.txt, where this has 2", "--revision 2");
+    assertUnreadable("out", "failed");
+    assertThat(lake.alone(LoadLine.of("a=grown b=zz"))).isEmpty();
+    assertThat(lake.records("open")).isEmpty();
+  }
+
   @Test
   void aRefusedBackfillIsMissedIfItHadANewHour() throws IOException {
     load("a --out out/eu");

@@ -64,4 +64,6 @@ The old figure of 30 needs hours of exactly one size, or files near 32 GiB. With
 The simulator's files never reached 32 MiB, so no seed had ever merged full files. In a quarter of the seeds every file now counts as full, and two to five files are the most. The case `R8_FULL_FILES_MERGED` is reached
 when such a node, which never repaired, has a slab on its disk that took in an earlier version.
 
-Of seeds 1 to 506, 123 such seeds were played, and all passed. The case was reached in 87. Of those, 13 also had an erasure, 15 an import, 15 a restore of a dropped dictionary, 13 a restore of every disk, 27 a full disk and 28 a power loss.
+The first form of that test was too loose: with the tiers switched off, 4 of 44 seeds still reached it, all of them with moved shards. It now also asks that the shard is whole, and those four no longer do.
+
+123 such seeds were played, and all passed. The first 128 were played again with the stricter test, and 90 reached the case. Of those, 14 also had an erasure, 16 an import, 16 a restore of a dropped dictionary, 13 a restore of every disk, 27 a full disk and 30 a power loss.

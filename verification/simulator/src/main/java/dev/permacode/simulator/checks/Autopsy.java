@@ -159,16 +159,19 @@ final class Autopsy {
     return !merged.isEmpty();
   }
 
-  /** Whether a merged slab has swallowed an earlier version, of which no other slab is left. */
+  /** Whether a merged slab holds an earlier version too, of which no other slab is left. */
   boolean hasJoinedVersions() {
-    return merged.stream()
-        .anyMatch(
-            slab ->
-                changes.stream()
-                    .filter(change -> change.head().version() < slab.last().version())
-                    .anyMatch(
-                        change ->
-                            lacks(slab.shard(), change) && !endsAMergedSlab(slab.shard(), change)));
+    // A shard that has left lacks slabs as well, but is not whole. That test changes the holdings.
+    List<Holdings.Claim> suspects = merged.stream().filter(this::followsAMissingSlab).toList();
+    return suspects.stream()
+        .filter(slab -> slab.last().version() <= changes.size())
+        .anyMatch(slab -> holds(slab.shard(), (int) slab.last().version()));
+  }
+
+  private boolean followsAMissingSlab(Holdings.Claim slab) {
+    return changes.stream()
+        .filter(change -> change.head().version() < slab.last().version())
+        .anyMatch(change -> lacks(slab.shard(), change) && !endsAMergedSlab(slab.shard(), change));
   }
 
   private boolean endsAMergedSlab(int shard, Change change) {

@@ -57,7 +57,8 @@ Publishing is fenced, since it uses its draft up. A deletion in an object store 
 | For a group that has vanished | |
 |---|---|
 | List the empty bitmap among the manifest's files | `count --by-name` would show it for ever, a corrected spelling would clash with the old one, and an hour restated to nothing would have files with no mark. |
-| **List it apart, as `vanished`** | Our readers pass over it, other programs read an empty set, and a user may delete it. Each run publishes it again, so that a lost manifest's entry still names it. |
+| List it apart, as `vanished` | We built this first. Each run had to publish it again, so that a lost manifest's entry still named it: with 400 new groups a run, a tester (a model) saw 7 s grow to 29 s in seven runs. It also went by names, so a real bitmap that was put there counted 0, and was overwritten. |
+| **List it nowhere** | Any empty bitmap that no manifest lists is one. Our readers pass over it, other programs read an empty set, and a user may delete it. It is written once. Its size tells that it is empty, so no file is opened. |
 
 A table's files have no meaning in their names, and an empty one would need a schema. So in an object store a deleted one is retired, and comes back as `NAME.rN`. On a disk the bins already fence it, and names stay.
 Bitmaps that `--overwrite` replaces by a table or by rows are still deleted, since empty bitmaps would break other programs' reads of that folder. In S3 that deletion is not fenced. Readers refuse the folder if it hits.

@@ -118,7 +118,9 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
       if (codes && !selection.allowIncomplete()) {
         outputs.checkNoneAborted(search, !found.isEmpty());
       }
-      if (found.isEmpty() && outputs.hasVanished(search.path)) {
+      if (search.folders.isEmpty()
+          && !search.files.isEmpty()
+          && outputs.hasVanished(search.files.getFirst())) {
         // It counts as a folder with no files does, so that its count is 0.
         inputs.folders.add(outputs.realOf(search.path));
       }
@@ -141,7 +143,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
       }
     }
     for (Search.Found file : search.files) {
-      if (outputs.hasVanished(file.location())) {
+      if (outputs.hasVanished(file)) {
         continue;
       } else if (outputs.listingOf(file.location()) == null) {
         checkUnlisted(file, outputs);

@@ -6,6 +6,7 @@ import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.VanishedGroups;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
 import dev.permacode.store.RealFolders;
@@ -51,7 +52,7 @@ final class Outputs {
 
   private final Set<Location> outputFolders = new HashSet<>();
   private final Map<Location, List<Listed>> listings = new HashMap<>();
-  private final Set<Location> vanished = new HashSet<>();
+  private final Set<Location> withManifests = new HashSet<>();
   private final Map<Search, List<String>> namesBelow = new HashMap<>();
 
   /** The folders that are read with all that is below them. A glob's is in no search. */
@@ -177,9 +178,7 @@ final class Outputs {
     List<Manifest> manifests = touched ? manifestsIn(output) : earlierManifestsAbove(output);
     boolean isRead = trees.containsKey(folder) || unmatched.contains(folder) || codes;
     for (Manifest manifest : manifests) {
-      if (manifest.place() instanceof Manifest.Revised place) {
-        place.vanished().forEach(name -> vanished.add(folder.resolve(name)));
-      }
+      withManifests.add(folder);
       for (String name : manifest.files().keySet()) {
         Location file = entryOf(folder.resolve(name));
         listings
@@ -329,10 +328,16 @@ final class Outputs {
   }
 
   /** Whether the file is the empty bitmap of a group that its folder no longer has. */
-  boolean hasVanished(Location file) throws IOException {
-    return !vanished.isEmpty()
-        && listingOf(file) == null
-        && !Collections.disjoint(vanished, aliasesOf(file));
+  boolean hasVanished(Search.Found file) throws IOException {
+    if (listingOf(file.location()) == null) {
+      for (Location alias : aliasesOf(file.location())) {
+        if (withManifests.contains(alias.parent())
+            && VanishedGroups.isEmptyBitmap(alias.name(), file.status())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The names, relative to the search's PATH, of the files that manifests put below it. */

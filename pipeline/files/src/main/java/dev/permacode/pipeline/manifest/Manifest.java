@@ -56,19 +56,11 @@ public record Manifest(
    * @param run that wrote it
    * @param below the folder's name below the run's DIR, such as {@code day=1/}, or empty
    * @param folders in DIR's own manifest, those below it that the id has visited
-   * @param vanished the bitmaps of groups that an earlier run had and this one has not. Each is
-   *     there as an empty bitmap, which readers pass over.
    */
-  public record Revised(
-      Revision revision, String run, String below, Set<String> folders, Set<String> vanished)
+  public record Revised(Revision revision, String run, String below, Set<String> folders)
       implements Place {
     public Revised {
       folders = new TreeSet<>(folders);
-      vanished = new TreeSet<>(vanished);
-    }
-
-    public Revised(Revision revision, String run, String below, Set<String> folders) {
-      this(revision, run, below, folders, Set.of());
     }
   }
 
@@ -115,7 +107,6 @@ public record Manifest(
       Optional<String> run,
       Optional<String> below,
       Optional<Set<String>> folders,
-      Optional<Set<String>> vanished,
       long version,
       Optional<Long> size,
       Map<String, Long> files,
@@ -151,8 +142,7 @@ public record Manifest(
             new Revision(id.orElseThrow(), revision.get()),
             run.orElseThrow(),
             below.orElseThrow(),
-            folders.orElseThrow(),
-            vanished.orElse(Set.of()));
+            folders.orElseThrow());
       }
       boolean isNamed =
           standing
@@ -212,7 +202,6 @@ public record Manifest(
         ? name != null
             && name.equals(name(name.besideJson()))
             && files.keySet().stream().allMatch(Manifest::isPlainName)
-            && revised.vanished.stream().allMatch(Manifest::isPlainName)
             && revised.folders.stream().allMatch(folder -> isBelow(folder) && folder.endsWith("/"))
         : name == null && files.keySet().stream().allMatch(Manifest::isBelow);
   }
@@ -277,7 +266,6 @@ public record Manifest(
             Optional.of(revised.run),
             Optional.of(revised.below),
             Optional.of(revised.folders),
-            Optional.of(revised.vanished).filter(names -> !names.isEmpty()),
             mark == null ? 0 : mark.version(),
             Optional.ofNullable(mark).map(Mark::size),
             sizes,

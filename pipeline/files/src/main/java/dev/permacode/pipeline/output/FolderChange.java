@@ -117,12 +117,15 @@ final class FolderChange {
     }
     judgeManifests();
     replaced.values().forEach(manifest -> replacedFiles.addAll(manifest.files().keySet()));
-    for (Manifest manifest : replaced.values()) {
-      Set<String> empty = manifest.revised().vanished();
-      replacedFiles.addAll(takes ? empty : names.nobodysAmong(empty));
-    }
     for (var lost : state.lostManifests().entrySet()) {
       judge(Objects.requireNonNull(ManifestName.parse(lost.getKey())), lost.getValue());
+    }
+    boolean leavesBitmaps =
+        request.mayWriteBitmaps()
+            && target.files().keySet().stream().allMatch(Destinations::keepsName);
+    if (takes && !leavesBitmaps && !(replaced.isEmpty() && mended.isEmpty())) {
+      // Other programs can't read a folder that has bitmaps beside its rows.
+      replacedFiles.addAll(names.vanishedGroups());
     }
     checkNames();
     deleted.addAll(replacedFiles);
@@ -136,8 +139,7 @@ final class FolderChange {
     for (String name : deleted) {
       checkIsNoInput(name);
     }
-    if (request.mayWriteBitmaps()
-        && target.files().keySet().stream().allMatch(Destinations::keepsName)) {
+    if (leavesBitmaps) {
       deleted.stream()
           .filter(Destinations::keepsName)
           .filter(replacedFiles::contains)

@@ -8,10 +8,10 @@ import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Revision;
+import dev.permacode.pipeline.manifest.VanishedGroups;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,7 +53,7 @@ final class NameOwners {
         throw Refusal.of(file + " exists already, as a folder. Choose another --out.");
       } else if (!replaced.contains(name)) {
         checkIsNobodys(name, name);
-        if (!request.has(OVERWRITE)) {
+        if (!request.has(OVERWRITE) && !VanishedGroups.isEmptyBitmap(name, each.getValue())) {
           throw Refusal.of(
               file + " exists already. Choose another --out, or replace it with --overwrite.");
         }
@@ -81,10 +81,16 @@ final class NameOwners {
     }
   }
 
-  /** Those of the names that no manifest has among its files. */
-  List<String> nobodysAmong(Set<String> some) throws IOException {
-    Set<String> taken = some.isEmpty() ? Set.of() : writers().keySet();
-    return some.stream().filter(name -> !taken.contains(name)).toList();
+  /** The empty bitmaps that no manifest lists. */
+  Set<String> vanishedGroups() throws IOException {
+    Set<String> empty = new TreeSet<>();
+    for (var file : folder.location().list("").entrySet()) {
+      if (VanishedGroups.isEmptyBitmap(file.getKey(), file.getValue())
+          && !writers().containsKey(file.getKey())) {
+        empty.add(file.getKey());
+      }
+    }
+    return empty;
   }
 
   Set<String> inFolder() throws IOException {
@@ -132,6 +138,7 @@ final class NameOwners {
     strangers.removeAll(replaced);
     strangers.removeAll(target.files().keySet());
     strangers.removeAll(strangers.isEmpty() ? Set.of() : writers().keySet());
+    strangers.removeAll(strangers.isEmpty() ? Set.of() : vanishedGroups());
     return strangers;
   }
 

@@ -133,6 +133,30 @@ final class BitmapFoldersTest {
   }
 
   @Test
+  void aBitmapInAVanishedGroupsNameIsNeitherPassedOverNorReplaced() throws Exception {
+    bitmap("days", rows("old.csv", "mail,1\nweb,2\n"));
+    Path web = folder.resolve("days/web.roaring");
+    byte[] saved = Files.readAllBytes(web);
+    bitmap("days", rows("new.csv", "mail,1\n"));
+    Files.write(web, saved);
+    assertThatThrownBy(() -> count("days/web.roaring")).hasMessageContaining("left over");
+    bitmap("days", "new.csv");
+    assertThatThrownBy(() -> bitmap("days", rows("back.csv", "mail,1\nweb,3\n")))
+        .hasMessageContaining("exists already");
+    assertThat(web).hasBinaryContent(saved);
+  }
+
+  @Test
+  void aGroupThatHasVanishedIsEmptiedOnlyOnce() throws Exception {
+    bitmap("days", rows("old.csv", "mail,1\nweb,2\n"));
+    bitmap("days", rows("new.csv", "mail,1\n"));
+    Path web = folder.resolve("days/web.roaring");
+    Path emptied = Files.createLink(folder.resolve("emptied"), web);
+    bitmap("days", "new.csv");
+    assertThat(Files.isSameFile(web, emptied)).isTrue();
+  }
+
+  @Test
   void aGlobDoesNotPassOverAFailedHour() throws Exception {
     for (int hour : List.of(1, 2, 4)) {
       bitmap("day/hour=" + hour, rows(hour + ".csv", "mail," + hour + "\n"));

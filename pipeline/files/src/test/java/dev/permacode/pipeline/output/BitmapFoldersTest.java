@@ -157,6 +157,19 @@ final class BitmapFoldersTest {
   }
 
   @Test
+  void aDayOfWhichOnlyEmptyFoldersAreLeftIsClosed() throws Exception {
+    bitmap("day/hour=1", rows("1.csv", "mail,1\n"));
+    try (Stream<Path> all = Files.walk(folder.resolve("day"))) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
+    Forgetting forgetting = new Forgetting(new SystemScheduler(), false);
+    assertThat(forgetting.all(List.of(at("day")), null).closed()).isOne();
+    assertThatThrownBy(() -> bitmap("day/hour=1", "1.csv")).hasMessageContaining("--reopen");
+  }
+
+  @Test
   void aGlobDoesNotPassOverAFailedHour() throws Exception {
     for (int hour : List.of(1, 2, 4)) {
       bitmap("day/hour=" + hour, rows(hour + ".csv", "mail," + hour + "\n"));

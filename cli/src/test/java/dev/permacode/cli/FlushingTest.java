@@ -67,6 +67,8 @@ final class FlushingTest extends Workbench {
     assertThat(callsOfALoad())
         .filteredOn(call -> call.startsWith("fsync"))
         .startsWith(
+            // The note's own bytes, which name the run's PATHs.
+            "fsync new/out/_permacode/open/.permacode",
             "fsync new/out/_permacode/open",
             "fsync new/out/_permacode",
             "fsync new/out",

@@ -7,6 +7,51 @@ The command's own `phase_*_s` are each the slowest worker's, so they can't tell 
 
 `bin/bench timeline` makes it. [Benchmarks](../docs/benchmarks.md#where-the-time-goes) has the command and the columns.
 
+## The first table
+
+This is the whole standard hour, 83 million rows with 25 million new strings against 300 million, at 08eda344. It is **scaled down in machines**: 16 of two cores each, played on one idle 32-core EPYC, with TLS.
+The command was `bin/bench timeline --tls --node-memory 3g`, run three times. Each run had a first load, four hours to warm up and five that count. Every code was checked, and no hour had a strike.
+
+| Run | Median hour (worst), s | Core-seconds | Limit, s: bytes written / `dd` | Times the limit | First load, s |
+|---|---|---|---|---|---|
+| 1 | 3.54 (4.21) | 76 | 0.59: 2,253 MB / 3,831 MB/s | 6.0 | 49 |
+| 2 | 4.14 (7.13) | 73 | 0.97: 2,385 MB / 2,467 MB/s | 4.3 | 40 |
+| 3 | 4.35 (7.09) | 86 | 1.08: 2,386 MB / 2,214 MB/s | 4.0 | 37 |
+
+The one shared disk sets [the limit](#the-limit). The network's is 0.12 to 0.14 s for 2,213 MB, and the cores' is 0.10 s.
+
+Each cell below is the median of the three runs' medians, in milliseconds from the command's start.
+
+| Phase | Half had finished | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| Begin | 139 | 144 | 147 | |
+| Read | 521 | 679 | 763 | It had the same rows, and took 1.5 to 1.6 times the processor time for them. Another machine was last in nearly every hour. |
+| Search | 2,111 | 2,295 | 2,346 | It had the same keys, and took 1.07 to 1.10 times the processor time. In two runs it also began later. |
+| Offer | 2,278 | 2,352 | 2,373 | It began later, having read for longer. |
+| Stage | 2,307 | 2,443 | 2,447 | It was mostly idle, waiting for others' copies. |
+| Rebase; commit | 2,462; 2,493 | 2,462; 2,495 | 2,462; 2,495 | |
+| Codes | 2,608 | 2,626 | 2,631 | |
+| Write | 2,935 | 3,721 | 4,114 | It was idle for 300 to 700 ms longer than the others. That fits backing off in the shared output folder, which real machines don't have. |
+
+| Up to the 90% mark | Share of the cores in the three runs, % |
+|---|---|
+| Computing, in user code; in the kernel | 47 to 52; 1.9 to 3.2 |
+| Compilers; collector | 4.1 to 5.3; 1.0 to 1.4 |
+| Sending and receiving | 5.7 to 6.5 |
+| Waiting for the disk | 2.6 to 4.4 |
+| Idle during its own or others' writing | 13 to 23 |
+| Idle for the command's start | 2.6 to 2.7 |
+| Idle for searches; for slower workers | 1.5 to 2.5; 1.4 to 1.9 |
+| Idle for reading, staging, the commit and codes | 2.1 to 2.8 |
+| Other processes, the sampler, and time stolen by the host | 2.7 to 3.9 |
+
+**What it says.** Up to the commit these machines are busy, and not waiting. The 1.6 s from reading to the last search is nearly two thirds of that time, and its tail is only 50 ms.
+So each node needs less to do for each key: the hour costs 73 to 86 core-seconds here, against 36 with three nodes and one writer, and a floor of 3.2. The nodes searched 59 million keys, since each writer offers the popular ones again.
+After the commit the machines mostly wait. Workers that publish into one folder collide, and that tail of 0.6 to 1.2 s would also strike a real `--own-files` load into a shared folder or bucket.
+The two hours of over 7 s were not traced. One of those runs logged disk operations of over half a second.
+
+**What it doesn't say.** No machine here is slower than the others, so the table can't show the wait for the slowest of 250. That question needs real machines, and this table has not been made on them.
+
 ## The machines
 
 Each is a node and a worker, started under `taskset` on cores of their own, so the launcher gives them the flags that a real machine of that size gets. The load is `load --on-workers --own-files --codes-only`, as on 250 machines.

@@ -50,7 +50,8 @@ class WrapperChecks(unittest.TestCase):
         floats = numbers.selectExpr("id || '.0' AS id")
         codes = users.load(numbers, "id").frame.select("id_code").collect()
 
-        with self.assertRaisesRegex(PermacodeError, "--as integer"):
+        # Other checks load names here, and then no kind fits, so the advice varies.
+        with self.assertRaisesRegex(PermacodeError, "as a float .* one id could get two codes"):
             users.load(floats, "id")
         for frame in (
             users.load(floats, "id", as_="integer").frame,

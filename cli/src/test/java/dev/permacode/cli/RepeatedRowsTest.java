@@ -44,6 +44,6 @@ final class RepeatedRowsTest extends Workbench {
     write("in/snapshot/snapshot-1", "{}");
     run("load", "in/day=1").failed(1, "is a Paimon table");
     run("load", "in").failed(1, "is a Paimon table");
-    run("load", "in/day=1/a.csv").succeeded();
+    run("load", "in/day=1/a.csv").failed(1, "Paimon");
   }
 }

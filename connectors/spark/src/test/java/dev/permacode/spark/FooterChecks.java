@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +22,6 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
-import org.apache.parquet.bytes.BytesUtils;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.Util;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.api.java.UDF1;
@@ -187,18 +181,7 @@ class FooterChecks extends MarkChecks {
 
   /** The Parquet of Spark 3.5 can't be told to leave them out. */
   private static void dropStatistics(Path file) throws Exception {
-    byte[] bytes = Files.readAllBytes(file);
-    int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
-    int start = bytes.length - 8 - length;
-    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, length));
-    footer.row_groups.get(0).columns.get(0).meta_data.unsetStatistics();
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.write(bytes, 0, start);
-    Util.writeFileMetaData(footer, out);
-    out.write(BytesUtils.intToBytes(out.size() - start));
-    out.write(bytes, bytes.length - 4, 4);
-    Files.write(file, out.toByteArray());
-    Files.delete(file.resolveSibling("." + file.getFileName() + ".crc"));
+    editFooter(file, footer -> footer.row_groups.get(0).columns.get(0).meta_data.unsetStatistics());
   }
 
   @Test

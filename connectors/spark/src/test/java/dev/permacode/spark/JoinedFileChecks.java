@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -73,6 +74,13 @@ class JoinedFileChecks extends MarkChecks {
         new ParquetRewriter(new RewriteOptions.Builder(hadoop, parts, joined).build())) {
       rewriter.processBlocks();
     }
+    // It lists encodings in a hash set's order. This one is that of earlier releases' outputs.
+    editFooter(
+        folder.resolve(joined.getName()),
+        footer ->
+            footer.row_groups.stream()
+                .flatMap(group -> group.columns.stream())
+                .forEach(chunk -> chunk.meta_data.encodings.sort(Comparator.reverseOrder())));
     return joined;
   }
 

@@ -17,6 +17,9 @@
 
 A tester then found plain tokens that mislead: `mobile=1` among `true` and `false`, `dt=2026-1-5`, and `hour>=09:00`, which took hour 7 by its bytes. So a value must have the type that all of its column's cells have.
 A check of each cell alone would refuse `campaign=mail` wherever one campaign is called `7`. This one does depend on the tables, and `--as C=bytes` lifts it.
+The refusal first advised that option, which brought back the very counts that it had stopped. It now shows a cell, and asks for the value in that form.
+
+The check also refused `n!=all` among numbers, which leaves out a row of totals that only some tables have. A word with no digit is no spelling of a number, so that passes, except among cells of just 0 and 1, where `on!=true` is the old mistake.
 
 ## Forms
 

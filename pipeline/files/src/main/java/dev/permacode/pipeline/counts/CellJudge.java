@@ -1,6 +1,8 @@
 package dev.permacode.pipeline.counts;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Comparator.naturalOrder;
+import static java.util.function.Predicate.not;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
@@ -12,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Gives {@link #MET} for the cells that meet a condition. Any number of threads may use it. */
 final class CellJudge implements ValueNumbering {
@@ -19,6 +22,8 @@ final class CellJudge implements ValueNumbering {
 
   private static final List<Synonyms> TYPES =
       List.of(Synonyms.NUMBER, Synonyms.TIME, Synonyms.BOOLEAN);
+
+  private static final Pattern FLAG = Pattern.compile("[01](\\.0+)?");
 
   private final Condition condition;
   private final Synonyms synonyms;
@@ -59,25 +64,50 @@ final class CellJudge implements ValueNumbering {
    */
   void checkTypeOfValue() {
     String value = Cells.ofText(condition.value());
-    if (value.isEmpty() || synonyms.takesAllForText()) {
+    if (value.isEmpty() || synonyms.takesAllForText() || leavesOutALabel(value)) {
       return;
     }
     for (Synonyms type : TYPES) {
       if (type.canonical(value).isEmpty() && areAllOf(type)) {
+        String example =
+            verdicts.keySet().stream()
+                .filter(not(CellJudge::isMissing))
+                .min(naturalOrder())
+                .orElseThrow();
         throw PermacodeException.invalid(
-            "The cells of %1$s are all %2$ss, and the value in %3$s is not one. To compare text, use --as %1$s=bytes."
+            "The cells of %s are all %ss, and the value in %s is not one. Write it as the cells are written, such as %s."
                 .formatted(
                     condition.column(),
                     type.name().toLowerCase(Locale.ROOT),
-                    Columns.show(condition.toString())));
+                    Columns.show(condition.toString()),
+                    Cells.show(example)));
       }
     }
   }
 
+  /**
+   * As {@code hour!=all} does, for a row of totals that only some tables have. Such a word is no
+   * other spelling of a number, so it rightly leaves out no number's rows.
+   */
+  private boolean leavesOutALabel(String value) {
+    return condition.operator().equals("!=")
+        && value.chars().noneMatch(Character::isDigit)
+        && areAllOf(Synonyms.NUMBER)
+        && !verdicts.keySet().stream().allMatch(CellJudge::mayBeFlag);
+  }
+
+  /** Among these, a word such as {@code yes} may be meant for one of them. */
+  private static boolean mayBeFlag(String cell) {
+    return isMissing(cell) || FLAG.matcher(cell).matches();
+  }
+
+  private static boolean isMissing(String cell) {
+    return cell.isEmpty() || Synonyms.isNullMarker(cell);
+  }
+
   private boolean areAllOf(Synonyms type) {
-    Predicate<String> isMissing = cell -> cell.isEmpty() || Synonyms.isNullMarker(cell);
-    return !verdicts.keySet().stream().allMatch(isMissing)
+    return !verdicts.keySet().stream().allMatch(CellJudge::isMissing)
         && verdicts.keySet().stream()
-            .allMatch(isMissing.or(cell -> type.canonical(cell).isPresent()));
+            .allMatch(cell -> isMissing(cell) || type.canonical(cell).isPresent());
   }
 }

@@ -71,12 +71,17 @@ public record Condition(String column, String operator, String value) {
     return areOppositeBounds && !(isMetBy(other.value, merging) && other.isMetBy(value, merging));
   }
 
-  /** Whether every cell that meets this one meets the other too. */
+  /** Whether every cell that meets this one is known to meet the other too. */
   boolean implies(Condition other, Merging merging) {
-    return equals(other)
-        || (operator.equals("=")
-            ? isOn(other.column) && other.isMetBy(value, merging)
-            : excludes(other.negated(), merging));
+    try {
+      return equals(other)
+          || (operator.equals("=")
+              ? isOn(other.column) && other.isMetBy(value, merging)
+              : excludes(other.negated(), merging));
+    } catch (PermacodeException valuesDoNotCompare) {
+      // As in n>=7 and n!=all. Only a cell that can't be judged is a reason to refuse.
+      return false;
+    }
   }
 
   private Condition negated() {

@@ -17,7 +17,7 @@ For the last we read CRoaring's `roaring64_bitmap_portable_deserialize_safe` and
 The tests run pyroaring and ClickHouse on such cells. Go and Doris were not run.
 
 The only readers known to refuse the tag are our own of 0.6.0, which demand that no bytes are left over. They fail with an error, so the Spark jar and the Trino plugin must be upgraded with the command.
-Bitmap files get no tag: they have a manifest, and are handed whole to other systems.
+Bitmap files get no tag: they have a manifest, and are handed whole to other systems. The exception is a `.roaring` file that is made of tables with tags and no mark. Its manifest names nothing, so two dictionaries' files were counted as one.
 
 ## What the name is
 
@@ -30,6 +30,9 @@ A tag only refuses. Old cells have none and must merge with new ones, and the re
 
 `permacode_bitmap_agg` gets its tag when the query is planned, from the marks that were traced for the check of merges. If the trace breaks, as at a checkpoint of codes, the mark in the column's metadata serves.
 That may be stale, but a wrong tag can only cause a refusal.
+
+A cast to `int`, and `explode(permacode_codes(...))`, broke the trace and showed no mark, so their cells had no tag. The walk for sets now goes on behind both, and still records the break: a narrow cast may change a code, so what it finds names a dictionary and verifies nothing.
+We did not follow every function, as a load's search for codes does. `users.code * 10 + devices.code` is a sound key of pairs, and would be refused.
 
 ## What it costs
 

@@ -265,9 +265,18 @@ final class BitmapTablesTest extends Workbench {
     table(write("bare.csv", "code\n2\n"), "bare");
     cli.run("bitmap", "a.parquet", "bare", "--table", "--out=rolled").succeeded();
     assertThat(count("rolled", "a", "--assume-same")).isEqualTo("2\n");
+    for (String name : List.of("a", "b")) {
+      cli.run("bitmap", name + ".parquet", "--out=files-" + name).succeeded();
+    }
+    assertThat(count("files-a")).isEqualTo("1\n");
 
     for (String mixed :
-        List.of("joined.parquet", "a.parquet b.parquet", "rolled b", "a.roaring b.roaring")) {
+        List.of(
+            "joined.parquet",
+            "a.parquet b.parquet",
+            "rolled b",
+            "a.roaring b.roaring",
+            "files-a files-b")) {
       cli.run("count", List.of(mixed.split(" ")), "--assume-same")
           .failed(1, "different dictionaries");
     }
@@ -340,12 +349,26 @@ final class BitmapTablesTest extends Workbench {
         "on,dt,hour,c,code\ntrue,2026-01-05,7,7,1\nfalse,2026-01-06,10,NULL,2\ntrue,,7,x,3\n";
     table(write("a.csv", rows), "t", "on", "dt", "hour", "c");
     for (String refused : List.of("on=1", "on!=0", "dt=20260105", "dt=2026-1-5", "hour>=09:00")) {
-      cli.run("count", "t", "--where", refused).failed(1, "is not one", "=bytes");
+      // Compared as bytes, each gives a wrong count.
+      assertThat(cli.run("count", "t", "--where", refused).failed(1, "is not one").err())
+          .doesNotContain("--as");
     }
+    cli.run("count", "t", "--where=on=1").failed(1, "such as", "false");
     cli.run("count", "t", "--where=c!=x").failed(1, "may stand for a null");
 
     assertThat(count("t", "--where=c!=x", "--as=c=text")).isEqualTo("1\n");
     assertThat(count("t", "--where=c=y")).isEqualTo("0\n");
     assertThat(count("t", "--where=hour=noon", "--as=hour=bytes")).isEqualTo("0\n");
+  }
+
+  @Test
+  void aLabelThatNoCellHasMayBeLeftOutAmongNumbers() throws Exception {
+    table(write("a.csv", "n,on,code\n6,0,1\n7,1,2\n10,1,3\n"), "t", "n", "on");
+
+    assertThat(count("t", "--where=n>=7", "--where=n!=all")).isEqualTo("2\n");
+    assertThat(count("t", "--set=a:n!=all", "--set=b:n>=7", "--of=a-b")).isEqualTo("1\n");
+    for (String refused : List.of("n!=07:00", "n=all", "on!=true")) {
+      cli.run("count", "t", "--where", refused).failed(1, "is not one");
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.permacode.sql.Bitmaps;
 import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,6 +189,35 @@ class MergeChecks extends Checks {
             "SELECT permacode_union_agg(sets[0]) FROM (TABLE sets_of_users UNION ALL TABLE sets_of_devices)")) {
       assertThatThrownBy(() -> spark.sql(query).collect(), query)
           .hasStackTraceContaining("different dictionaries");
+    }
+  }
+
+  @Test
+  void aTagGoesThroughACastAndThroughAListOfCodes() throws Exception {
+    String sets = "(SELECT permacode_bitmap_agg(id_code) AS b FROM %s)";
+    List<String> ways =
+        List.of(
+            "SELECT int(id_code) AS code FROM %s",
+            "SELECT decimal(id_code) AS code FROM %s",
+            "SELECT explode(permacode_codes(b)) AS code FROM " + sets,
+            "SELECT posexplode(codes) AS (n, code) FROM (SELECT permacode_codes(b) AS codes FROM "
+                + sets
+                + ")");
+    for (String kind : List.of("users", "devices")) {
+      SparkDictionary.open(spark, client.create(kind + plain.name()).name())
+          .load(spark.sql("SELECT 'ann' AS id"), "id")
+          .frame()
+          .createOrReplaceTempView(kind);
+    }
+    for (String way : ways) {
+      List<byte[]> cells =
+          Stream.of("users", "devices")
+              .map(kind -> spark.sql(way.formatted(kind)).selectExpr("permacode_bitmap_agg(code)"))
+              .map(frame -> frame.head().<byte[]>getAs(0))
+              .toList();
+      assertThat(Bitmaps.codes(cells.get(0))).as(way).containsExactly(1);
+      assertThatThrownBy(() -> Bitmaps.or(cells.get(0), cells.get(1)), way)
+          .hasMessageContaining("different dictionaries");
     }
   }
 

@@ -44,6 +44,11 @@ public final class MergedSets extends Rule<LogicalPlan> {
     return cells instanceof UserDefinedExpression function && OURS.contains(function.name());
   }
 
+  static boolean listsCodes(Expression cells) {
+    return cells instanceof UserDefinedExpression function
+        && function.name().equals("permacode_codes");
+  }
+
   private static boolean isSparksOwn(Expression cells) {
     return SPARKS.contains(
         cells instanceof StaticInvoke call ? call.functionName() : cells.prettyName());

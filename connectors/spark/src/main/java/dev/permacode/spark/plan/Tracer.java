@@ -16,6 +16,7 @@ import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.ConditionalExpression;
+import org.apache.spark.sql.catalyst.expressions.ExplodeBase;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
@@ -40,6 +41,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.LongType;
 import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.NumericType;
 
 /**
  * Follows columns back through a logical plan. Whatever is not on its two lists breaks the path, so
@@ -294,7 +296,24 @@ final class Tracer {
             .forEach(it -> expression(plan, it, listings));
       } else {
         super.expression(plan, cells, listings);
+        // The break stays, so these can name the dictionary of a tag, and never verify a code.
+        codesBehind(plan, cells).ifPresent(source -> expression(plan, source, listings));
       }
+    }
+
+    /** What has the same codes in another form: a cast's argument, a bitmap or an array. */
+    private Optional<Expression> codesBehind(LogicalPlan plan, Expression cells) {
+      if ((cells instanceof Cast && cells.dataType() instanceof NumericType)
+          || MergedSets.listsCodes(cells)) {
+        return Optional.of(Catalyst.<Expression>list(cells, "children").get(0));
+      } else if (plan instanceof Generate generate
+          && generate.generator() instanceof ExplodeBase explode
+          && cells instanceof Attribute column) {
+        List<Attribute> made = Catalyst.list(generate, "generatorOutput");
+        boolean isElement = made.get(made.size() - 1).exprId().equals(column.exprId());
+        return isElement ? Optional.of(explode.child()) : Optional.empty();
+      }
+      return Optional.empty();
     }
   }
 

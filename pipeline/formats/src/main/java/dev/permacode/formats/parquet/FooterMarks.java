@@ -118,7 +118,7 @@ final class FooterMarks {
   }
 
   private static MarkSeals.Chunk describe(RowGroup group, ColumnChunk placed) {
-    ColumnMetaData chunk = placed.meta_data;
+    ColumnMetaData chunk = Objects.requireNonNull(placed.meta_data);
     return new MarkSeals.Chunk(
         StoredSchemas.asMap(chunk.key_value_metadata).get(MarkSeals.KEY),
         chunk.encodings.stream().map(String::valueOf).toList(),

@@ -32,6 +32,7 @@ An erasure is first a file in the witness, and nothing calls it off. `ErasureKee
 - **That an id in a spelling of its own is never erased.** A history with another rule can erase it, and the id would then get a second code. The rule's locked copy of it is now used whenever it decodes to null.
 - **That a value has one code in all copies.** After a loss it is loaded again under a second, and a backup of the lost history still has the first. A tester (a model) brought it back that way.
   So a list also names the ranges that its history had retired. A copy that has codes there holds each of those strings against the fingerprints, and every other copy pays nothing. Gaps of imports are left out, since they can span a whole dictionary.
+- **That every node can read the witness.** In seed 487 a zone was cut off from it, and a held restore's only replicas there decoded nothing. Such a node now gets lists through the leader.
 - **That each step of a `resume` could wait for a listing of its own.** With a slow witness each retry used up one step's result and timed out at the next. Finished work is now kept for a minute.
 
 ## What is left of the times

@@ -39,6 +39,10 @@ final class ErasurePlants {
               "test LostErasuresTest aValueIsErasedUnderItsLostCodeToo",
               new Edit("server.leader.ListedStrings", "it.retired() > 0", "false")),
           new Plant(
+              "a node gets lists only from the witness",
+              "test LostErasuresTest nodesThatCannotReachTheWitnessGetTheListsFromTheLeader",
+              new Edit("server.lease.HiddenStrings", "trouble = e.getMessage();", "throw e;")),
+          new Plant(
               "a new witness gets no lists",
               "test LostErasuresTest aNewWitnessGetsEveryListFromTheCatalog",
               new Edit(KEEPER, "writeLists(spec, listing);", "")),

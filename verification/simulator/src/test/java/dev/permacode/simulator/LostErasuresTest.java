@@ -21,6 +21,7 @@ import dev.permacode.simulator.world.Drive;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -110,6 +111,27 @@ class LostErasuresTest extends OperatedCluster {
     assertThat(scene.finish(standby.start(it -> decode(it, 2, 2))).exceptionNow())
         .hasMessageContaining("witness");
     assertThat(this.<List<@Nullable String>>call(it -> decode(it, 2, 2))).containsExactly("bob");
+  }
+
+  @Test
+  void nodesThatCannotReachTheWitnessGetTheListsFromTheLeader() {
+    backUp(IDS);
+    erase("ann");
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    Host leader = cluster.leader().orElseThrow();
+    for (Host other : cluster.hosts()) {
+      if (!other.equals(leader)) {
+        cluster.witness.unmountOn(other);
+      }
+    }
+
+    Scene.Client reader = scene.new Client();
+    Snapshot own = reader.call(it -> it.dictionary(IDS).at(2));
+    Cluster.CLIENT_HOSTS.forEach(client -> cluster.network.cut(client, leader.name()));
+
+    Strings values = reader.call(_ -> own.decode(new Codes(new long[] {1, 2})));
+    assertThat(Arrays.asList(values.text(0), values.text(1))).containsExactly(null, "bob");
   }
 
   @Test

@@ -9,9 +9,11 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.records.Command;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.ErasureList;
+import dev.permacode.records.Frame;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
@@ -63,6 +65,7 @@ public final class ErasureKeeper {
   private final SharedWork<LoadState> erasing;
 
   private final SharedWork<Boolean> settling;
+  private final SharedWork<byte[]> passingOn;
 
   /** The lists that a request is carrying out, in its credential's name. */
   private final Set<Long> beingErased = ConcurrentHashMap.newKeySet();
@@ -83,6 +86,7 @@ public final class ErasureKeeper {
     this.erasing = new SharedWork<>(office.scheduler);
 
     this.settling = new SharedWork<>(office.scheduler);
+    this.passingOn = new SharedWork<>(office.scheduler);
   }
 
   /** Only a leader that has just heard from a majority can say that nothing has changed. */
@@ -125,6 +129,16 @@ public final class ErasureKeeper {
           toArray(lacked(spec, listing)),
           whyNot);
     }
+  }
+
+  public Reply.Blocks read(CatalogRequest.ReadList wanted) {
+    return new Reply.Blocks(
+        List.of(
+            passingOn.await(
+                wanted,
+                () -> Frame.encode(ErasureList.class, files.read(wanted.origin(), wanted.id())),
+                PermacodeException.unavailable(
+                    "The leader has yet to read the list from the witness."))));
   }
 
   private DictionarySpec specOf(long dictionary) {

@@ -3,14 +3,17 @@ package dev.permacode.server.lease;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.ErasureList;
+import dev.permacode.records.Frame;
 import dev.permacode.server.witness.ErasedValues;
 import dev.permacode.server.witness.ErasureFiles;
 import dev.permacode.storage.Erased;
@@ -31,6 +34,7 @@ import java.util.stream.Stream;
  */
 public final class HiddenStrings {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration ASK_THE_LEADER_AFTER = Duration.ofMillis(500);
 
   private record Merged(Set<Long> ids, ErasedValues values) {
     static final Merged NONE = new Merged(Set.of(), ErasedValues.NONE);
@@ -38,13 +42,21 @@ public final class HiddenStrings {
 
   private final Scheduler scheduler;
   private final ErasureFiles files;
+  private final Leases.Asking leader;
   private final long origin;
   private final KeyedHash hash;
   private volatile Merged merged = Merged.NONE;
   private CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
   private Deadline patience;
+  private volatile String trouble = "";
 
-  HiddenStrings(Scheduler scheduler, ErasureFiles files, DictionarySpec spec) {
+  /** The last read from the witness. One that hangs is not joined by more. */
+  private CompletableFuture<ErasureList> direct =
+      CompletableFuture.failedFuture(PermacodeException.unavailable(""));
+
+  HiddenStrings(
+      Scheduler scheduler, ErasureFiles files, Leases.Asking leader, DictionarySpec spec) {
+    this.leader = leader;
     this.scheduler = scheduler;
     this.files = files;
     this.origin = spec.origin();
@@ -100,14 +112,12 @@ public final class HiddenStrings {
         read = reading;
         left = patience.left();
       }
-      if (scheduler.await(read, left)) {
-        scheduler.join(read);
-      }
+      scheduler.await(read, left);
       known = merged;
     }
     if (!known.ids().containsAll(lists)) {
       throw PermacodeException.unavailable(
-          "It has yet to read the list of an erasure from the witness.");
+          ("It has yet to read the list of an erasure. " + trouble).strip());
     }
     return known;
   }
@@ -115,15 +125,38 @@ public final class HiddenStrings {
   private boolean read(List<Long> lists) {
     Merged before = merged;
     List<ErasureList> more =
-        lists.stream()
-            .filter(id -> !before.ids().contains(id))
-            .map(id -> files.read(origin, id))
-            .toList();
+        lists.stream().filter(id -> !before.ids().contains(id)).map(this::read).toList();
     merged =
         new Merged(
             Stream.concat(before.ids().stream(), lists.stream())
                 .collect(Collectors.toUnmodifiableSet()),
             before.values().plus(more));
     return true;
+  }
+
+  /** From the witness or, if this node can't reach that, through the leader. */
+  private ErasureList read(long id) {
+    boolean isBusy = !direct.isDone();
+    CompletableFuture<ErasureList> own =
+        isBusy ? new CompletableFuture<>() : scheduler.fork(() -> files.read(origin, id));
+    direct = isBusy ? direct : own;
+    try {
+      if (!isBusy && scheduler.await(own, ASK_THE_LEADER_AFTER)) {
+        return scheduler.join(own);
+      }
+    } catch (PermacodeException e) {
+      trouble = e.getMessage();
+    }
+    try {
+      Reply.Blocks passedOn = (Reply.Blocks) leader.ask(new CatalogRequest.ReadList(origin, id));
+      return Frame.decode(
+          ErasureList.class, passedOn.blocks().getFirst(), "The list of an erasure");
+    } catch (PermacodeException e) {
+      // A slow witness may have answered meanwhile.
+      if (own.isDone()) {
+        return scheduler.join(own);
+      }
+      throw e;
+    }
   }
 }

@@ -4,8 +4,10 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Lease;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.server.witness.ErasureFiles;
 import dev.permacode.server.witness.Tidings;
@@ -18,7 +20,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,6 +43,11 @@ public final class Leases {
 
   private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
 
+  /** Asks the leader, for a few seconds at most. */
+  public interface Asking {
+    Reply ask(CatalogRequest<?> request);
+  }
+
   private record Granted(Lease lease, long askedAtNanos) {}
 
   private record Reading(Tidings tidings, long startNanos) {}
@@ -51,19 +57,15 @@ public final class Leases {
   private final WitnessFiles files;
   private final ErasureFiles erasures;
   private final LongSupplier cluster;
-  private final LongFunction<Lease> leader;
+  private final Asking leader;
   private final Signal news;
   private final Map<Long, Holder> holders = new ConcurrentHashMap<>();
   private CompletableFuture<?> reading = DONE;
   private volatile @Nullable Reading lastReading;
   private volatile boolean leaderIsSilent;
 
-  /**
-   * @param cluster as in {@link Tidings#read}
-   * @param leader asks the leader for a dictionary's lease, for a few seconds at most
-   */
-  public Leases(
-      Scheduler scheduler, Witness witness, LongSupplier cluster, LongFunction<Lease> leader) {
+  /** {@code cluster} is as in {@link Tidings#read}. */
+  public Leases(Scheduler scheduler, Witness witness, LongSupplier cluster, Asking leader) {
     this.scheduler = scheduler;
     this.witness = witness;
     this.files = witness.files();
@@ -120,7 +122,7 @@ public final class Leases {
   }
 
   public HiddenStrings newHiddenStrings(DictionarySpec spec) {
-    return new HiddenStrings(scheduler, erasures, spec);
+    return new HiddenStrings(scheduler, erasures, leader, spec);
   }
 
   /** One reading serves every dictionary. */
@@ -260,7 +262,7 @@ public final class Leases {
       long start = scheduler.nanoTime();
       Lease lease;
       try {
-        lease = leader.apply(dictionary);
+        lease = (Lease) leader.ask(new CatalogRequest.RenewLease(dictionary));
       } catch (PermacodeException e) {
         leaderIsSilent = true;
         throw e;

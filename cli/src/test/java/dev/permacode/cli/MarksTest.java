@@ -97,13 +97,15 @@ final class MarksTest extends Workbench {
   @Test
   void oneWrongPairStopsTheMarking() throws Exception {
     String right = "user,user_code\nann," + model.code("ann") + "\n,\nnobody,\n";
-    for (String value : List.of("bob", "nobody", "")) {
+    for (String value : List.of("", "bob", "nobody")) {
       write("t.csv", right + value + "," + model.code("ann") + "\n");
       run("mark", "t.csv", "--column", "user", "--out", "out").failed(1, "t.csv, row 4");
     }
     assertThat(dataFilesIn("out")).isEmpty();
-    run("mark", write("t.csv", right), "--column", "user", "--out", "out").succeeded();
-    assertThat(folder.resolve("out/t.csv")).hasContent(right);
+    run("mark", write("t.csv", right), "--column", "user", "--out", "out")
+        .failed(1, "had more input", "--revision 2");
+    run("mark", "t.csv", "--column", "user", "--out", "out", "--revision", 2).succeeded();
+    assertThat(folder.resolve("out/t.r2.csv")).hasContent(right);
     run("load", "out", "--column", "user_code").failed(1, "holds codes");
   }
 

@@ -28,6 +28,9 @@ final class Gate {
   private Position floor = Position.NONE;
   private @Nullable Map<Long, Long> earlierBoots;
 
+  /** The runs whose answers set the floor. */
+  private Map<Long, Long> bootsOfFloor = Map.of();
+
   /** An id that was made since the start has no past to forget. */
   Gate(boolean hasPast) {
     stage = hasPast ? Stage.SHUT : Stage.PASSED;
@@ -40,7 +43,8 @@ final class Gate {
   /**
    * Takes a round of answers from every voter, and returns whether that has set the floor. The
    * first such round opens the gate. Later ones move the floor, since the log that set it may be
-   * lost before it is copied.
+   * lost before it is copied. But the same runs never raise it: this voter can have forgotten
+   * nothing that they have appended since, and a voter with a full disk may be alone in having it.
    */
   boolean heardFromAll(Map<Long, Long> boots, Position best) {
     // A single round is not a picture of any one moment: an entry could move from a voter that was
@@ -51,8 +55,11 @@ final class Gate {
       return false;
     }
 
+    if (stage == Stage.SHUT || !boots.equals(bootsOfFloor) || floor.reaches(best)) {
+      floor = best;
+      bootsOfFloor = boots;
+    }
     stage = Stage.OPEN;
-    floor = best;
     return true;
   }
 

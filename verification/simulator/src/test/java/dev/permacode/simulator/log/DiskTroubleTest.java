@@ -259,4 +259,30 @@ class DiskTroubleTest {
           assertThat(node.drive.durableImage().files().values()).contains(unreadable);
         });
   }
+
+  @Test
+  void aVoterThatIsCatchingUpDoesNotWaitForALaterEntryThatOnlyAFullDisksVoterHas() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          LogNode behind = Stories.followers(cluster).getFirst();
+          behind.losePower();
+          cluster.commit(3);
+          Stories.detain(cluster, "Append");
+          behind.start();
+          cluster.world.runFor(Stories.A_WHILE);
+          assertThat(cluster.leader()).isEqualTo(leader);
+
+          leader.drive.leaveRoomFor(0);
+          cluster.offerToAll();
+          Stories.awaitAdvice(cluster, leader, "The disk is full");
+          Stories.detain(cluster, "Vote");
+          cluster.world.runFor(Stories.A_WHILE);
+          cluster.network.setDetainer((_, _, _) -> false);
+
+          assertThat(Stories.commitsSlowly(cluster)).isTrue();
+        });
+  }
 }

@@ -91,6 +91,10 @@ counted 201 users of 101: only the lower case is held. So a dictionary that hold
 release had wrongly given a kind, or a lost alter that must be repeated, so `alter --exact` is the way out. Recording which spellings a kind has read would let more alters pass,
 but costs every row of the hour a scan, and says nothing of earlier releases' loads. Two earlier reproductions, `one-version-read-under-two-rules` and `rerun-with-old-kind`, alter from integers to bytes as a step, and now add `--exact`.
 
+The first audit also trusted the rule that the dictionary had. A tester (a model) found that an earlier `--max-invalid 100%` gave up every name, and that an earlier
+`--null 0` took a held `000`. Now only the alter's own share counts, and a null takes only the held string that it spells exactly. Comparing the old share with the new would have refused
+one that is typed again, so the change is applied once more, to a rule with no share. Spellings can't show such a null, so a message may still advise a kind that is then refused for it.
+
 After an erasure no survey is trusted, and a run's own `--as` needs `--exact`. `erase` still surveys first, since a spelling that is known refuses even an exact run.
 
 ## Cost

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Form;
+import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import java.util.List;
@@ -47,7 +48,12 @@ final class Alteration {
     // The audit can't read erased ids, but their loads have recorded how they were spelled.
     List<Form> recorded = old.spellings().onlyForm(rule.kind()).stream().toList();
     Rule unfitted = rule.withForms(recorded, new long[0]);
-    KindAudit audit = new KindAudit(unfitted);
+    // An earlier share was meant for rows to come. Only one that this change sets gives up strings.
+    Fraction mayGiveUp =
+        audits && !old.rule().maxInvalid().equals(Fraction.NONE)
+            ? change.apply(old.rule().withMaxInvalid(Fraction.NONE)).maxInvalid()
+            : rule.maxInvalid();
+    KindAudit audit = new KindAudit(unfitted, mayGiveUp);
     Deadline deadline = shardMap.context.newDeadline();
     long leastBehind = Long.MAX_VALUE;
     while (now.values().revision() == old.revision()) {
@@ -62,7 +68,7 @@ final class Alteration {
       }
       Optional<Head> checked =
           audits || mustBeEmpty ? Optional.of(now.lineage().head()) : Optional.empty();
-      Rule fitted = audits ? fit(audit, unfitted, now) : rule;
+      Rule fitted = audits ? fit(audit, unfitted, mayGiveUp, now) : rule;
       // The catalog checks this too, but a restore may have tombstones and no record of them.
       boolean findsErased =
           old.surveyed() >= audit.endOfErased()
@@ -108,7 +114,7 @@ final class Alteration {
    * resume may need this alter first. So the audit reads them, but no refusal that could quote one
    * is shown.
    */
-  private Rule fit(KindAudit audit, Rule unfitted, Reply.Versions now) {
+  private Rule fit(KindAudit audit, Rule unfitted, Fraction mayGiveUp, Reply.Versions now) {
     Snapshot shown = opened.snapshot(now);
     if (!now.isStopped() && !now.isHeld()) {
       return audit.fit(shown);
@@ -117,7 +123,7 @@ final class Alteration {
       return audit.fit(shown.forAudit());
     } catch (PermacodeException mayQuoteAHiddenValue) {
       mayQuoteAHiddenValue.rethrowUnless(PermacodeException.Kind.INVALID);
-      new KindAudit(unfitted).fit(shown);
+      new KindAudit(unfitted, mayGiveUp).fit(shown);
       throw CatalogRequest.Alter.wouldMissErasedIds(shardMap.spec.name(), unfitted.kind());
     }
   }

@@ -2,7 +2,7 @@ package dev.permacode.client;
 
 import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Fraction;
-import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.ValueKind;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,9 +40,8 @@ final class InvalidStrings {
     }
   }
 
-  /** They may be no greater a share of the version than the rule lets be invalid. */
-  void refuseIfTooMany(Snapshot version, Rule rule) {
-    if (rule.maxInvalid().allows(count, version.count())) {
+  void refuseIfTooMany(Snapshot version, ValueKind kind, Fraction mayGiveUp) {
+    if (mayGiveUp.allows(count, version.count())) {
       return;
     }
     String waysToGiveUp =
@@ -57,7 +56,7 @@ final class InvalidStrings {
             Locale.ROOT,
             "--as %s can't read %,d of the %,d strings in %s, so their rows would lose their codes: %s%s.%s"
                 + " To take every string as it is, use --as bytes.",
-            rule.kind(),
+            kind,
             count,
             version.count(),
             version,

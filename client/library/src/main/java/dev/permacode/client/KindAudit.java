@@ -5,6 +5,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Form;
+import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
@@ -15,17 +16,20 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Fits a rule with a new kind to the strings that a dictionary holds, so that every id keeps its
- * code. It finds their forms, and refuses if an id is held twice or a string is not of the kind.
+ * code. It finds their forms, and refuses if an id is held twice, or if a string would lose its
+ * code by being invalid or a null.
  */
 final class KindAudit {
   /** Each form but the first costs every row a lookup, which a few ids are not worth. */
@@ -40,6 +44,11 @@ final class KindAudit {
           .thenComparingInt(id -> id.replace("-", "").length());
 
   private final ValueKind kind;
+  private final Fraction mayGiveUp;
+
+  /** The ids that the rule's nulls spell. The kind takes every spelling of them for a null. */
+  private final Set<String> nullIds;
+
   private final List<Form> forms = new ArrayList<>();
   private final InvalidStrings invalid = new InvalidStrings();
 
@@ -50,8 +59,14 @@ final class KindAudit {
   private long checked;
   private long endOfErased;
 
-  KindAudit(Rule wanted) {
+  /** {@code mayGiveUp} is the share of the held strings that may become invalid. */
+  KindAudit(Rule wanted, Fraction mayGiveUp) {
     this.kind = wanted.kind();
+    this.mayGiveUp = mayGiveUp;
+    this.nullIds =
+        wanted.nulls().stream()
+            .flatMap(text -> wanted.kind().canonical(Cells.ofText(text)).stream())
+            .collect(Collectors.toSet());
     this.rule = wanted;
   }
 
@@ -60,7 +75,7 @@ final class KindAudit {
     Misfits unchecked = misfits(version, checked, rule.forms());
     invalid.addAll(unchecked.invalid);
     rawLikeText.addAll(unchecked.rawLikeText);
-    invalid.refuseIfTooMany(version, rule);
+    invalid.refuseIfTooMany(version, kind, mayGiveUp);
     boolean fits = unchecked.count == 0;
     if (!fits) {
       forms.clear();
@@ -89,7 +104,7 @@ final class KindAudit {
       InvalidStrings all = new InvalidStrings();
       all.addAll(invalid);
       all.addAll(rawLikeText);
-      all.refuseIfTooMany(version, rule);
+      all.refuseIfTooMany(version, kind, mayGiveUp);
     }
     if (!rule.hasOneSpelling()) {
       boolean newOnesTell = fits && !isAnyHeldOtherwise(version, checked);
@@ -109,6 +124,9 @@ final class KindAudit {
             (codes, values) -> {
               Misfits some = new Misfits();
               for (int row = 0; row < values.count(); row++) {
+                if (!nullIds.isEmpty()) {
+                  refuseIfUnnamedNull(codes.get(row), Cells.of(values, row));
+                }
                 if (!knowsStandard || !kind.isStandard(values, row)) {
                   some.addUnlessIn(known, codes.get(row), Cells.of(values, row));
                 }
@@ -122,6 +140,19 @@ final class KindAudit {
   /** The index after the last erased string that it has met, or 0. */
   long endOfErased() {
     return endOfErased;
+  }
+
+  /** A held string may become a null only if a null has its very spelling. */
+  private void refuseIfUnnamedNull(long code, String cell) {
+    boolean mayBeRaw = kind == ValueKind.UUID && cell.length() == Uuids.BYTES;
+    Optional<String> id = mayBeRaw ? Optional.of(Uuids.ofRaw(cell)) : kind.canonical(cell);
+    if (id.filter(nullIds::contains).isPresent() && !rule.nulls().contains(Cells.text(cell))) {
+      throw refusal(
+          ("--as %s would read the string %s (code %d) as the null %s, so its rows would lose their"
+                  + " code. To keep it, take that null back with --not-null. If it is no id, name it"
+                  + " with --null in this spelling too, or add the null after this alter.")
+              .formatted(kind, Cells.show(cell), code, id.get()));
+    }
   }
 
   /** The kind takes it for invalid, and would give the same id a code of its own. */

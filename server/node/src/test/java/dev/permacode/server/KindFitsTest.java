@@ -151,4 +151,49 @@ class KindFitsTest {
         .hasMessageContaining("--as bytes")
         .hasMessageNotContainingAny("--null", "--max-invalid");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INTEGER, 0, 000",
+    "INTEGER, 000, 0",
+    "UUID, " + UPPER + ", 0000000b-aaaa-4bbb-8ccc-dddddddddddd"
+  })
+  void anEarlierNullTakesNoHeldStringInAnotherSpelling(ValueKind kind, String text, String held) {
+    Dictionary ids = holding(List.of(held));
+    ids.alter(rule -> rule.withNulls(List.of(text)));
+    Strings row = Strings.of(List.of(held));
+
+    assertThatThrownBy(() -> ids.alter(kind))
+        .hasMessageContainingAll(held, "--null", "--not-null", "unchanged");
+    ids.alter(rule -> rule.withKind(kind).withNulls(List.of()));
+    assertThat(ids.latest().find(row).has(0)).isTrue();
+
+    Dictionary junk = holding(List.of(held));
+    junk.alter(rule -> rule.withKind(kind).withNulls(List.of(text, held)));
+    assertThat(junk.latest().find(row).has(0)).isFalse();
+  }
+
+  @Test
+  void anEarlierShareOfInvalidRowsGivesUpNoHeldString() {
+    Fraction all = Fraction.parse("100%");
+    Dictionary names = holding(List.of("ann", "bob", "7"));
+    names.alter(rule -> rule.withMaxInvalid(all));
+
+    assertThatThrownBy(() -> names.alter(ValueKind.INTEGER))
+        .hasMessageContainingAll("2 of the 3 strings", "unchanged");
+
+    Rule given = names.alter(rule -> rule.withKind(ValueKind.INTEGER).withMaxInvalid(all));
+    assertThat(given.kind()).isEqualTo(ValueKind.INTEGER);
+  }
+
+  @Test
+  void aKindThatFitsKeepsTheEarlierNullsAndShare() {
+    Dictionary ids = holding(List.of("0", "7"));
+    Rule before =
+        ids.alter(rule -> rule.withNulls(List.of("0")).withMaxInvalid(Fraction.parse("1%")));
+
+    ids.alter(ValueKind.INTEGER);
+
+    assertThat(ids.rule().isSetLike(before.withKind(ValueKind.INTEGER))).isTrue();
+  }
 }

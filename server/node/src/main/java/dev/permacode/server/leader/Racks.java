@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Topology;
@@ -13,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the racks that a dictionary or the catalog can't do without. */
+/** Finds the racks that a dictionary, the catalog or the clients can't do without. */
 final class Racks {
   private Racks() {}
 
@@ -38,6 +39,25 @@ final class Racks {
         : Optional.of(
             "Loads would stop with the loss of any one of these racks, since each has too many of a shard's replicas: %s. Add nodes in other racks."
                 .formatted(StatusReport.names(vital)));
+  }
+
+  /** Clients and empty folders find the cluster only through its seeds, whichever nodes vote. */
+  static Optional<String> warningOfSeeds(Topology topology, List<Address> seeds) {
+    List<String> racks =
+        topology.members().stream()
+            .filter(member -> !member.draining() && seeds.contains(member.address()))
+            .map(Member::rack)
+            .distinct()
+            .toList();
+    // A lone seed is a lone voter, whose loss stops loads in any rack.
+    return seeds.size() > 1 && racks.size() == 1 && !racks.contains("") && areInUse(topology)
+        ? Optional.of(
+            ("Every node at the seeds is in rack %s, so with its loss no client that knows only the"
+                    + " seeds could find the cluster. Give clients nodes of other racks in"
+                    + " PERMACODE_CLUSTER. Once the voters are in several racks, restart the nodes,"
+                    + " one at a time, with the voters as their --seeds.")
+                .formatted(racks.getFirst()))
+        : Optional.empty();
   }
 
   static boolean areInUse(Topology topology) {

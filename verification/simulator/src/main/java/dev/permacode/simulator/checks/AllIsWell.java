@@ -101,9 +101,12 @@ public final class AllIsWell extends Check {
       return e.getMessage();
     }
     boolean nodeIsGone = hasLostAMember();
-    // Only new machines could end these. A vote that can leave its rack must do so.
+    // Only new machines or new seeds could end these. A vote that can leave its rack must do so.
     List<String> problems =
-        status.problems().stream().filter(it -> !it.contains("Add nodes in other racks")).toList();
+        status.problems().stream()
+            .filter(it -> !it.contains("Add nodes in other racks"))
+            .filter(it -> !it.startsWith("Every node at the seeds is in rack"))
+            .toList();
     if (!status.ready()
         || status.dictionaries().stream().anyMatch(each -> each.shardsDegraded() > 0)
         || problems.stream().anyMatch(problem -> problem.contains("catalog"))

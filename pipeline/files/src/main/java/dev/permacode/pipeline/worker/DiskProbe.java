@@ -43,7 +43,10 @@ final class DiskProbe {
         () -> Files.delete(Files.createTempFile(folder, "permacode-probe", "")));
   }
 
-  /** A root is the users', so nothing is written. No mount answers this from its cache. */
+  /**
+   * A root is the users', so nothing is written. A network mount asks its server, but a local disk
+   * answers from memory, so its hang is missed.
+   */
   static DiskProbe ofRoot(Path root) {
     return new DiskProbe("root " + root, HUNG_AFTER, root.toFile()::getUsableSpace);
   }

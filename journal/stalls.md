@@ -50,6 +50,10 @@ A leader handed over only if it was the one voter in trouble, so a zone with two
 
 `HandOverTest` has up to four of five cut off. An eighth of the simulator's seeds with several voters cut some off, start a storm when the lead is due to move, and must finish their loads before the witness is back.
 
+Silence about trouble was no proof, as a tester (a model) showed. A voter that has just restarted, or woken from a pause, has no trouble until a look has hung for 10 s. It was handed the lead,
+and reads of the latest version stopped. Its health now says whether a look that began in the last 20 s reached the witness, and only such a voter is an heir. Reporting trouble until the first look
+was not built: it misses the pause, and `status` would name every voter that starts.
+
 ## A vote leaves a crowded rack
 
 Nodes that are numbered rack by rack put two of three voters in the first rack, and `status` counted only replicas. It now names such a rack, and the leader moves one vote at a time
@@ -58,6 +62,9 @@ to a rack that has at least two fewer, so no vote ever moves back. Nobody has as
 Choosing the first voters by rack was not built: `init` knows only the seeds, and a better rack may join later.
 
 A fifth of the simulator's seeds have such racks, and fail if a vote that could move has not. `CrowdedRackTest` fails each node at 16 moments of the move.
+
+Votes move, but seeds don't, and a client knows only its seeds. With all of them in one rack, `status` turned clean and that rack's loss still stopped every command. It now names
+that rack too (`StatusReportTest`). Having clients remember other nodes was not built: one that starts afresh, as a scheduler's does, would still fail.
 
 ## One search for a leader serves many reads
 
@@ -80,6 +87,8 @@ A job's count of activity includes the bytes of the whole process, so another jo
 - **A root counts only for the jobs that use it.** One hung mount is usually hung on every worker.
 
 A root that answers that question and hangs only on some file is still found by the count alone, and so not while another job runs there.
+That includes every local disk, since ext4 answers from memory, as a tester (a model) showed by freezing one. Two better probes were weighed, and neither was built. Deleting a name that isn't there should wait on a frozen
+file system, but a cache can answer it on a disk that really hangs. A synced write or a direct read does reach the disk, but needs a file in the users' root, and can wait long on a sound, busy one.
 
 ## The limit on open loads
 

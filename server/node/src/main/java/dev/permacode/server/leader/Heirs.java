@@ -9,19 +9,19 @@ import java.util.function.Predicate;
 
 /**
  * Passes the lead from a leader that can't use the witness to a voter that can. Each voter tries
- * the witness itself, and tells the result in its health. One such voter is enough, since the
- * others' votes need no witness. With none the leader stays, as a new one could not even say what
- * is latest.
+ * the witness itself, and tells the result in its health. An heir must have just reached it, since
+ * it takes a while to find a witness silent. One such voter is enough, since the others' votes need
+ * no witness. With none the leader stays, as a new one could not even say what is latest.
  */
 record Heirs(Office office, Pulses pulses) {
   void handOverIfInTrouble(Address self) {
-    if (troubleOf(self).filter(Heirs::isOwnTrouble).isEmpty()) {
+    if (healthOf(self).map(Reply.Health::trouble).filter(Heirs::isOwnTrouble).isEmpty()) {
       return;
     }
     // A voter whose witness lags may only be showing the leader's trouble, or may have a copy.
-    List<Address> untroubled = votersWhoseTrouble(String::isEmpty);
+    List<Address> untroubled = reachersWhoseTrouble(String::isEmpty);
     List<Address> heirs =
-        untroubled.isEmpty() ? votersWhoseTrouble(WitnessWatch::isOnlyBehind) : untroubled;
+        untroubled.isEmpty() ? reachersWhoseTrouble(WitnessWatch::isOnlyBehind) : untroubled;
     if (!heirs.isEmpty()) {
       office.await(office.consensus.handOverLeadTo(heirs::contains));
     }
@@ -31,18 +31,20 @@ record Heirs(Office office, Pulses pulses) {
     return !trouble.isEmpty() && !WitnessWatch.isOnlyBehind(trouble);
   }
 
-  private List<Address> votersWhoseTrouble(Predicate<String> test) {
+  private List<Address> reachersWhoseTrouble(Predicate<String> test) {
     return office.consensus.voters().stream()
-        .filter(voter -> troubleOf(voter).filter(test).isPresent())
+        .filter(
+            voter ->
+                healthOf(voter)
+                    .filter(Reply.Health::reachesWitness)
+                    .map(Reply.Health::trouble)
+                    .filter(test)
+                    .isPresent())
         .toList();
   }
 
   /** Nothing for a voter that is not heard from. */
-  private Optional<String> troubleOf(Address voter) {
-    return office
-        .catalog
-        .memberAt(voter)
-        .flatMap(member -> pulses.health(member.id()))
-        .map(Reply.Health::trouble);
+  private Optional<Reply.Health> healthOf(Address voter) {
+    return office.catalog.memberAt(voter).flatMap(member -> pulses.health(member.id()));
   }
 }

@@ -30,6 +30,11 @@ public final class WitnessWatch {
   /** Ample for the leader to write, and for a slow store to answer. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /**
+   * Shorter than a leader's wait before it hands over, so no look from before its trouble counts.
+   */
+  private static final Duration PROOF_LASTS = PATIENCE.multipliedBy(2);
+
   private static final String IS_BEHIND =
       " lacks the newest versions. Either the leader can't write to it, or it is a copy: all nodes must see the same one.";
 
@@ -48,6 +53,9 @@ public final class WitnessWatch {
   private volatile String trouble = "";
   private volatile boolean leaderCannotWrite;
   private volatile Optional<Deadline> reading = Optional.empty();
+
+  /** Runs from the start of the last look that reached the cluster's witness. */
+  private volatile Optional<Deadline> proof = Optional.empty();
 
   /** What the catalog had when {@code expected} began. */
   private List<Reached> awaited = List.of();
@@ -99,6 +107,7 @@ public final class WitnessWatch {
   }
 
   private String look(WitnessFiles files) {
+    Deadline fromNow = new Deadline(scheduler, PROOF_LASTS);
     identity = catalog.witness();
     WitnessFiles.Contents contents = files.read(consensus.identity(), 0);
     overruled = standing.firstOverruled(contents.reached());
@@ -114,6 +123,7 @@ public final class WitnessWatch {
     if (leaderCannotWrite) {
       files.tryWriting(contents, scheduler.randomLong());
     }
+    proof = Optional.of(fromNow);
     if (identity == 0 || standing.reach(seen, awaited)) {
       awaited = standing.ofAll();
       expected = new Deadline(scheduler, PATIENCE);
@@ -175,6 +185,11 @@ public final class WitnessWatch {
     return reading.filter(Deadline::passed).isPresent()
         ? "Its witness " + witness + " doesn't answer."
         : trouble;
+  }
+
+  /** A voter that has just started or woken has no {@link #trouble} yet, but has not shown this. */
+  public boolean hasJustReached() {
+    return proof.filter(it -> !it.passed()).isPresent();
   }
 
   /** Whether this voter has seen that the version can't be lost unnoticed. */

@@ -67,7 +67,8 @@ final class FakeNodes {
         Optional.empty(),
         space,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** Admits three nodes, and gives them dictionary 1. */

@@ -65,7 +65,8 @@ class ShardRoomTest {
             Optional.empty(),
             new Reply.Space(0, List.of(), 32 << 20, false),
             false,
-            List.of()));
+            List.of(),
+            false));
   }
 
   @Test

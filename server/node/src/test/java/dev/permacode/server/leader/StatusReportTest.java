@@ -71,9 +71,14 @@ class StatusReportTest {
   }
 
   private ClusterStatus status() {
+    return statusWithSeeds(1);
+  }
+
+  private ClusterStatus statusWithSeeds(int count) {
+    List<Address> seeds = members().stream().limit(count).map(Member::address).toList();
     members().forEach(member -> pulses.answered(member.id(), sound()));
     return new StatusReport(office, pulses, movers)
-        .build(loads, FIRST, List.of(FIRST), new Seats(office, pulses, 1));
+        .build(loads, FIRST, seeds, new Seats(office, pulses, 1));
   }
 
   private static Reply.Health sound() {
@@ -93,7 +98,8 @@ class StatusReportTest {
         Optional.empty(),
         Reply.Space.NONE,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 
   @Test
@@ -110,6 +116,32 @@ class StatusReportTest {
   void racksThatAreEnoughOrNotInUseAreNoProblem(String racks) {
     createOn(racks);
     assertThat(status().problems()).isEmpty();
+  }
+
+  @Test
+  void itNamesTheRackThatHasEverySeed() {
+    createOn("a,a,a,b,b,c,c");
+
+    assertThat(statusWithSeeds(3).problems())
+        .singleElement()
+        .asString()
+        .contains("rack a", "--seeds", "PERMACODE_CLUSTER");
+    assertThat(statusWithSeeds(4).problems()).isEmpty();
+  }
+
+  @Test
+  void aDrainedSeedInAnotherRackDoesNotCount() {
+    createOn("a,a,b,b,c,c");
+    office.propose(new Command.Drain(2));
+
+    assertThat(statusWithSeeds(3).problems()).anyMatch(it -> it.contains("seeds is in rack a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b,c", "a,a,a", ",,,", ",,,a,b,c"})
+  void seedsInSeveralRacksOrWithNoOtherToGoToAreNoProblem(String racks) {
+    createOn(racks);
+    assertThat(statusWithSeeds(3).problems()).isEmpty();
   }
 
   @Test

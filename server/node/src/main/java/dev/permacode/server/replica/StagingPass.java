@@ -150,13 +150,18 @@ final class StagingPass {
         spare.awaitTurn(cancelled);
         writeFile(spare::has, this::startSpare);
       }
-      if (hasWritten && failed.isEmpty() && !cancelled.isDone()) {
+      // A pass that is cancelled while it syncs leaves the next one nothing to write.
+      if (hasWritten && failed.isEmpty() && shardsToStage().allMatch(written::containsKey)) {
         machine.lastLoad().noteStaged(id.attempt());
       }
     } finally {
       done = true;
       load.news.raise();
     }
+  }
+
+  private Stream<Integer> shardsToStage() {
+    return Stream.concat(toServe.stream(), toCopy.values().stream().flatMap(List::stream));
   }
 
   /** Makes the chosen shards' segments durable. Returns whether that took a file. */
@@ -174,10 +179,7 @@ final class StagingPass {
       file.publish(segments);
       hasWritten = isSealed;
     } catch (RuntimeException | VirtualMachineError e) {
-      List<Integer> lost =
-          Stream.concat(toServe.stream(), toCopy.values().stream().flatMap(List::stream))
-              .filter(chosen)
-              .toList();
+      List<Integer> lost = shardsToStage().filter(chosen).toList();
       lost.forEach(written::remove);
       fail(lost, e);
     }

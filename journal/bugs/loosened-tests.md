@@ -259,3 +259,12 @@ Each passes.
 
 **One promise is weaker, and is not approved.** In 0.6.0 a dictionary that was known to lack an erasure decoded nothing until its `resume`. If that erasure has no list, its value now decodes.
 The changelog has an upgrade step for it, but a step is no fix. Only the refusal of other values had to go, and only where there is a list.
+
+## Calls that did not wait together
+
+`GetOrAssignTest.waitingCallsShareAVersionAndKnownValuesNeedNone` made 50 calls one after another, and required one version. It failed on 14 of 100 seeds, and on 9 of 100 in 0.6.0.
+
+The test was wrong. Only calls that wait together are promised one load, and a lone call waits for nothing. The simulator may take the core from the calling thread for up to 50 ms between two calls.
+In the failing seed the first ten calls were looked up and began their load without the other forty. No product can know that more calls are coming.
+
+The calls now queue behind a lookup of no values, which paused nodes hold up until all 50 are made. The seed, the calls and every assertion are the same, and none of 200 seeds fails. It has yet to have a second reader.

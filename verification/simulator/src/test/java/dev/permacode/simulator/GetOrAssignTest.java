@@ -12,6 +12,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.simulator.cluster.Host;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,19 @@ class GetOrAssignTest extends ScriptedCluster {
     return answers;
   }
 
+  /** A lone call waits for nothing, so these queue behind a lookup that gets no answer yet. */
+  private List<CompletableFuture<Assigned>> afterWaitingTogether(List<List<String>> calls) {
+    cluster.hosts().forEach(host -> host.process().pause());
+    CompletableFuture<Assigned> ahead = client.call(_ -> ids.getOrAssignAsync(new Strings()));
+    scene.world.runFor(Duration.ofMillis(200));
+    List<CompletableFuture<Assigned>> answers =
+        client.call(_ -> calls.stream().map(Strings::of).map(ids::getOrAssignAsync).toList());
+    assertThat(ahead).isNotDone();
+    cluster.hosts().forEach(host -> host.process().resume());
+    answers.forEach(answer -> assertThat(scene.finish(answer)).isDone());
+    return answers;
+  }
+
   private static List<String> numbers(int from, int to) {
     return IntStream.range(from, to).mapToObj(Integer::toString).toList();
   }
@@ -52,7 +66,7 @@ class GetOrAssignTest extends ScriptedCluster {
   void waitingCallsShareAVersionAndKnownValuesNeedNone() {
     List<List<String>> calls = IntStream.range(0, 50).mapToObj(n -> numbers(n, n + 9)).toList();
     for (int round = 0; round < 2; round++) {
-      List<CompletableFuture<Assigned>> answers = together(calls);
+      List<CompletableFuture<Assigned>> answers = afterWaitingTogether(calls);
       Snapshot latest = latest();
       assertThat(latest.version()).isEqualTo(1);
       assertThat(latest.size()).isEqualTo(58);

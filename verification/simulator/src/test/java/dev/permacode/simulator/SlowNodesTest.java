@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Request;
+import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.SimProcess;
@@ -122,6 +123,31 @@ class SlowNodesTest implements Observer {
     }
 
     assertThat(loads.subList(0, 40)).allSatisfy(load -> assertThat(load).isCompleted());
+  }
+
+  @Test
+  void aLoadIsConfirmedThoughTheFollowersSyncsTurnVerySlowAtItsCommit() {
+    scene.world.runFor(SYNC);
+    SimProcess leader = scene.cluster.leader().orElseThrow().process();
+    scene.cluster.observe(
+        new Observer() {
+          private boolean isCommitted;
+
+          @Override
+          public void disk(SimProcess process, String operation, String file) {
+            isCommitted |= file.contains("witness");
+            if (isCommitted
+                && !process.equals(leader)
+                && operation.equals("sync")
+                && file.startsWith(Host.CATALOG)) {
+              process.sleep(Duration.ofSeconds(9));
+            }
+          }
+        });
+    long start = scene.world.nanos();
+
+    assertThat(scene.finish(client.start(_ -> scene.load(ids)))).isCompletedWithValue(1L);
+    assertThat(scene.since(start)).as("a slow sync was needed").isGreaterThan(SYNC);
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -75,6 +76,9 @@ final class WitnessKeeper {
 
   /** What the witness is known to have. Empty until it has vouched for this leader's catalog. */
   private volatile Optional<Map<Long, Reached>> records = Optional.empty();
+
+  /** The last note that was proposed to the catalog. */
+  private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
   WitnessKeeper(Office office, Sightings sightings, Witness witness) {
     this.office = office;
@@ -133,13 +137,18 @@ final class WitnessKeeper {
   }
 
   private void noteInCatalog(Collection<Reached> held) {
+    if (!noting.isDone()) {
+      // A slow voter answers once all that it was sent is synced, so more notes would starve this.
+      office.await(noting);
+    }
     List<WitnessedVersion> newer =
         held.stream()
             .map(it -> new WitnessedVersion(it.dictionary(), it.head().version()))
             .filter(catalog::hasYetToNote)
             .toList();
     if (!newer.isEmpty()) {
-      office.propose(new Command.NoteWitnessed(newer));
+      noting = office.submit(new Command.NoteWitnessed(newer));
+      office.await(noting);
     }
   }
 

@@ -25,6 +25,7 @@ final class Follower {
   // Guarded by the voter.
   private long boot;
   private long matched;
+  private long lastIndexAtBoot;
   private long sentThrough;
   private long round;
   private long savedCommit;
@@ -75,6 +76,11 @@ final class Follower {
     return voter.read(() -> cannotCall) && !isAbsent();
   }
 
+  /** Whether it has started and answers, but its gate may still wait for entries. */
+  boolean isCatchingUp() {
+    return voter.read(() -> matched < lastIndexAtBoot);
+  }
+
   /** Whether it might look for the wrong voters after a restart. */
   boolean hasOldRoster() {
     return voter.read(() -> round > 0 && savedCommit < log.rosterSince());
@@ -105,6 +111,7 @@ final class Follower {
     if (ack.boot() != boot) {
       // It may have started on an old disk.
       boot = ack.boot();
+      lastIndexAtBoot = log.lastIndex();
       voter.change(() -> matched = 0);
     }
     return true;

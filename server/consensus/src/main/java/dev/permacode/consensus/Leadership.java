@@ -85,7 +85,7 @@ final class Leadership {
         boolean unfit =
             follower == null
                 ? log.savedCommit() < log.rosterSince() || log.roster().isChanging()
-                : follower.isAbsent() || follower.hasOldRoster();
+                : follower.isAbsent() || follower.isCatchingUp() || follower.hasOldRoster();
         if (unfit || !found.equals(seated)) {
           absent.add(found.address());
         }

@@ -67,3 +67,9 @@ when such a node, which never repaired, has a slab on its disk that took in an e
 The first form of that test was too loose: with the tiers switched off, 4 of 44 seeds still reached it, all of them with moved shards. It now also asks that the shard is whole, and those four no longer do.
 
 The first 128 such seeds all passed, and 90 reached the case. Of those, 14 also had an erasure, 16 an import, 16 a restore of a dropped dictionary, 13 a restore of every disk, 27 a full disk and 30 a power loss.
+
+## Small files between full ones
+
+A tester (a model) alternated loads of over 32 MiB a node with ones of under 1 MiB. After 54 pairs on a node of 384m, every load waited 15 s. Loads wait while the heap has too many slabs of small files, so that merges can catch up.
+But a lone small file between two full ones is merged only by a tier. 0.6.0 stalled in the same way, and by the tester's model of its policy it would have recovered after some hundreds of pairs, where the tiers never do.
+Such files no longer count toward the wait (`MergePolicy.stranded`, `BusyFilesTest`). They count toward the limit on files, as full ones do.

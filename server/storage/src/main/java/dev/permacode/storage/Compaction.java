@@ -87,6 +87,15 @@ public final class Compaction {
     }
   }
 
+  /** See {@link Holdings#strandedSlabs}. */
+  static int strandedSlabs(PackHoldings holdings, MergePolicy policy) {
+    List<Chain> chains = holdings.shards().stream().map(ShardHolding::chain).toList();
+    return policy.stranded(filesOf(chains)).stream()
+        .filter(file -> file.bytes() < PackFiles.SMALL_BYTES)
+        .mapToInt(file -> file.file().slabCount())
+        .sum();
+  }
+
   /** The oldest that is due, so that newer ones can be merged beside it. */
   private static List<MergePolicy.Candidate<PackFile>> toErase(
       PackHoldings holdings, List<MergePolicy.Candidate<PackFile>> files, long room) {

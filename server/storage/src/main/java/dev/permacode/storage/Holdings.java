@@ -177,8 +177,11 @@ public interface Holdings extends AutoCloseable {
 
   List<? extends StoredFile> files();
 
-  /** How many slabs merges can soon take off the heap, or just have replaced. */
+  /** How many slabs are in small files, or in files that merges have just replaced. */
   int surplusSlabs();
+
+  /** How many of the surplus slabs no merge will soon take. This goes through every chain. */
+  int strandedSlabs(MergePolicy policy);
 
   List<Integer> shardsInFiles();
 

@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Chooses pack files to merge. No search gains by a merge, which only keeps the files and slabs few
@@ -131,6 +132,15 @@ public record MergePolicy(long fullBytes, int mostFiles) {
     List<Candidate<F>> newest =
         within(files.subList(start, files.size()), Math.min(MERGE_BYTES, maxBytes));
     return newest.size() > 1 ? newest : List.of();
+  }
+
+  /** The files that are not full, and have only full neighbours, so that only a tier takes them. */
+  <F> List<Candidate<F>> stranded(List<Candidate<F>> files) {
+    return IntStream.range(0, files.size() - 1)
+        .filter(i -> !isFull(files.get(i)))
+        .filter(i -> (i == 0 || isFull(files.get(i - 1))) && isFull(files.get(i + 1)))
+        .mapToObj(files::get)
+        .toList();
   }
 
   /** For a disk that is short of room: the largest of these wasteful files that fits. */

@@ -26,7 +26,7 @@ final class PackFiles {
   /** A deleted file stays open at least this long, for replicas that are still copying its load. */
   private static final Duration LINGER = Duration.ofSeconds(5);
 
-  private static final long SMALL_BYTES = 1 << 20;
+  static final long SMALL_BYTES = 1 << 20;
 
   private record Retired(PackFile file, long number, Deadline linger) {}
 

@@ -446,6 +446,11 @@ final class PackHoldings implements Holdings {
   }
 
   @Override
+  public int strandedSlabs(MergePolicy policy) {
+    return Compaction.strandedSlabs(this, policy);
+  }
+
+  @Override
   public List<Integer> shardsInFiles() {
     return files().stream()
         .flatMap(file -> file.slabs().stream())

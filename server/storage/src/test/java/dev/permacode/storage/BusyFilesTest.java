@@ -64,6 +64,23 @@ class BusyFilesTest {
   }
 
   @Test
+  void smallFilesBetweenFullOnesAreStrandedAndNoOthers() {
+    MergePolicy policy = new MergePolicy(2_000, 640);
+    for (int pair = 0; pair < 3; pair++) {
+      load(1);
+      TestReplica.load(numbered(loaded, loaded += 5_000), replica);
+    }
+    load(1);
+    assertThat(replica.holdings.claimMerge(policy, Long.MAX_VALUE, false, true)).isEmpty();
+    assertThat(replica.holdings.strandedSlabs(policy)).isEqualTo(3);
+
+    load(1);
+    TestReplica.load(numbered(loaded, loaded += 5_000), replica);
+    assertThat(replica.holdings.strandedSlabs(policy)).isEqualTo(3);
+    assertThat(replica.holdings.claimMerge(policy, Long.MAX_VALUE, false, true)).isPresent();
+  }
+
+  @Test
   void aMergeOutlivesItsShards() {
     load(8);
     Compaction slow = claim();

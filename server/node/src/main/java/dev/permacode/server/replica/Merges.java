@@ -78,8 +78,13 @@ final class Merges {
     // A file has a slab of each shard. Half of the room is left for small and replaced files.
     long shards = replicas.holdings().stream().mapToLong(each -> each.shards().size()).sum();
     roomForFiles = mostSlabs / 2 / Math.max(1, shards);
-    heap.noteSlabs(
-        replicas.holdings().stream().mapToLong(Holdings::surplusSlabs).sum() > mostSlabs);
+    long surplus = replicas.holdings().stream().mapToLong(Holdings::surplusSlabs).sum();
+    // Loads must not wait for merges that will not come.
+    heap.noteSlabs(surplus > mostSlabs && surplus - strandedSlabs() > mostSlabs);
+  }
+
+  private long strandedSlabs() {
+    return replicas.holdings().stream().mapToLong(each -> each.strandedSlabs(policy)).sum();
   }
 
   private final class Lane {

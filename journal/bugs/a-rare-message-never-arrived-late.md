@@ -18,3 +18,6 @@ without their strings, and `resume` must be refused. `PausedWriterDrill` reaches
 | A late `Drain` | 4.5 | 25 |
 | `PAUSED_WRITER_WAKES_AFTER_THE_COMMIT` | 6 | 46 |
 | `LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS`, unchanged and now the rarest | 12.5 | 9 |
+
+**Again with `ReadList`.** None of 400 seeds sent it, since a node asks the leader for an erasure's list only when it can't read the witness. A suite would have sent it a few times, and perhaps never in a seed that keeps messages.
+So in half of the seeds a follower's first read of a list now fails. This adds a fault, and takes none away.

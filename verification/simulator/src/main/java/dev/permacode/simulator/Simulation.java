@@ -97,6 +97,11 @@ final class Simulation {
     if (!chance.oneIn(4)) {
       cluster.runDisksAt(DiskSpeed.choose(chance, cluster.settings.hashBits() < Long.SIZE));
     }
+    // Otherwise hardly a seed would ask the leader for a list.
+    if (cluster.settings.hashSeed() % 2 == 0) {
+      cluster.witness.failFirstListReadOn(
+          machine -> cluster.leader().filter(it -> !it.name().equals(machine)).isPresent());
+    }
     workload.createDictionary();
     for (int more = chance.oneIn(5) ? chance.between(1, 3) : 0; more > 0; more--) {
       workloads.add(workload.inAnotherDictionary());

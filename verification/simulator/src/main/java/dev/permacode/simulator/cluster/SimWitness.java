@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,6 +54,7 @@ public final class SimWitness {
   private final List<WitnessEntry> forgotten = new ArrayList<>();
   private boolean cutsOffWriters;
   private boolean keepsLists;
+  private Predicate<String> failsFirstListRead = _ -> false;
   private int writes;
   private Duration delay = Duration.ZERO;
 
@@ -113,6 +115,11 @@ public final class SimWitness {
     readOnlyOn.add(host.name());
   }
 
+  /** On these machines, a process's first read of an erasure's list fails. */
+  public void failFirstListReadOn(Predicate<String> machines) {
+    failsFirstListRead = machines;
+  }
+
   public void makeUnreadable(String name) {
     unreadable.add(name);
   }
@@ -160,6 +167,7 @@ public final class SimWitness {
     private final SimProcess process;
     private final String prefix;
     private final Runnable beforeListing;
+    private boolean hasReadAList;
 
     View(SimProcess process, String prefix, Runnable beforeListing) {
       this.process = process;
@@ -205,7 +213,10 @@ public final class SimWitness {
     @Override
     public Optional<byte[]> read(String name) {
       travel();
-      if (unreadable.contains(prefix + name)) {
+      boolean isFirstList = name.endsWith(".erased") && !hasReadAList;
+      hasReadAList |= isFirstList;
+      if (unreadable.contains(prefix + name)
+          || (isFirstList && failsFirstListRead.test(process.host()))) {
         throw PermacodeException.unavailable("Can't read " + name);
       }
       return Optional.ofNullable(inSight().get(prefix + name));

@@ -46,6 +46,22 @@ final class EarlierErasuresTest extends StoredClusterBench {
     }
   }
 
+  @Test
+  void aRestoreListsThemForOtherCopiesOnlyOnceItIsResumed() throws Exception {
+    Path witness = Files.createDirectory(folder.resolve("witness"));
+    StoredCluster stored = new StoredCluster(StoredCluster.ALL.resolveSibling("erased-by-0.5.0"));
+    StoredCluster.copy(stored.outputs().resolve("after"), folder.resolve("after"), ".*");
+    try (TestCluster cluster = TestCluster.of(1, "--witness", witness)) {
+      Cli cli = cliOf(cluster);
+      cli.run("restore", "d", "--from", "after", "--replicas", 1).succeeded();
+      awaitACleanStatus(cli);
+      assertThat(filesNamed(witness, ".*erased")).isEmpty();
+
+      cli.run("resume", "d").succeeded();
+      assertThat(filesNamed(witness, ".*erased")).hasSize(1);
+    }
+  }
+
   /** As the upgrade's steps say. It has a problem until the leader has written the lists. */
   private static void awaitACleanStatus(Cli cli) throws Exception {
     Cli.waitUntil(() -> cli.run("status", "--json").json().get("problems").isEmpty());

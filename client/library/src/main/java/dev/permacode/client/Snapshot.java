@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -437,6 +438,15 @@ public final class Snapshot {
    * but {@code OUTCOME_UNKNOWN}, nothing is erased.
    */
   public Erasure erase(Codes codes) {
+    return erase(codes, new long[0]);
+  }
+
+  /**
+   * Also erases values that this version lacks from the backups of its lost versions.
+   *
+   * @param absent from {@link #fingerprintIfLost}
+   */
+  public Erasure erase(Codes codes, long[] absent) {
     checkCodes(codes, Snapshot::atIndex);
     long[] distinct =
         LongStream.of(codes.array())
@@ -444,7 +454,7 @@ public final class Snapshot {
             .sorted()
             .distinct()
             .toArray();
-    if (distinct.length == 0) {
+    if (distinct.length == 0 && absent.length == 0) {
       return Erasure.ofNothing(shardMap, head);
     }
     Reply.Versions now =
@@ -454,10 +464,20 @@ public final class Snapshot {
       throw head.notInThisHistory();
     }
     return new Snapshot(shardMap, lookups, now.lineage(), now.state(), Reading.EXACT)
-        .eraseAsNewest(distinct);
+        .eraseAsNewest(distinct, LongStream.of(absent).sorted().distinct().toArray());
   }
 
-  private Erasure eraseAsNewest(long[] distinct) {
+  /**
+   * What stands for a row of {@link #values} that this version lacks. It is empty for a null, and
+   * if no resume has retired a code that the value may have had.
+   */
+  public OptionalLong fingerprintIfLost(Strings values, int row) {
+    return values.isNull(row) || lineage.resumptions().stream().allMatch(it -> it.retired() == 0)
+        ? OptionalLong.empty()
+        : OptionalLong.of(shardMap.spec.hash().fingerprint(values, row));
+  }
+
+  private Erasure eraseAsNewest(long[] distinct, long[] absent) {
     for (long stray : rule().strays()) {
       if (Arrays.binarySearch(distinct, stray) >= 0) {
         throw PermacodeException.invalid(
@@ -468,7 +488,7 @@ public final class Snapshot {
     if (rule().kind() == ValueKind.BYTES && state.surveyed() < count()) {
       surveyBeforeErasing();
     }
-    return Erasure.commit(shardMap, lookups.toErase(lineage, distinct));
+    return Erasure.commit(shardMap, lookups.toErase(lineage, distinct).withAbsent(absent));
   }
 
   /** It is the last chance to learn their spellings. The next survey notices if it was missed. */

@@ -2,7 +2,9 @@ package dev.permacode.records;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.wire.Tag;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * One erasure, as a file of the witness. It fits every copy and history of its dictionary, since it
@@ -10,7 +12,7 @@ import java.util.List;
  *
  * @param codes rising
  * @param fingerprints of each code's string, keyed by the dictionary's seed, which the witness
- *     lacks
+ *     lacks; and then of the values that its history did not have, and may have lost
  * @param retired the codes that its history had given up. Under one of those, a copy of the lost
  *     history may have the same string.
  */
@@ -20,6 +22,13 @@ public record ErasureList(
     @Tag(value = 3, since = 6) List<Retired> retired) {
   /** The codes above one and up to another. */
   public record Retired(@Tag(1) long after, @Tag(2) long upTo) {}
+
+  public ErasureList withAbsent(long[] absent) {
+    return new ErasureList(
+        codes,
+        LongStream.concat(Arrays.stream(fingerprints), Arrays.stream(absent)).toArray(),
+        retired);
+  }
 
   public long digest() {
     return Digests.fold(Digests.fold(0, codes), fingerprints);

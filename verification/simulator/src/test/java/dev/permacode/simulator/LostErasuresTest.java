@@ -221,6 +221,30 @@ class LostErasuresTest extends OperatedCluster {
   }
 
   @Test
+  void aValueThatOnlyTheLostVersionsHadIsErasedFromTheirBackup() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, PERSON);
+    load(IDS, "cy");
+    backUp(IDS);
+    restore(old);
+    call(it -> it.resume(IDS, 4));
+    run(
+        it -> {
+          Snapshot latest = it.dictionary(IDS).latest();
+          Strings person = Strings.of(List.of(PERSON));
+          latest.erase(latest.find(person), latest.fingerprintIfLost(person, 0).stream().toArray());
+        });
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 4, 3, 4)))
+        .containsExactly(null, "cy");
+
+    call(it -> it.resume(IDS, 4));
+    scene.world.runFor(A_WHILE);
+    assertThat(isOnAnyDisk(PERSON)).isFalse();
+  }
+
+  @Test
   void aLeaderThatStartsWithoutTheWitnessDecodesAndWritesTheListsOnceItIsBack() {
     erase("ann");
     cluster.witness.files().keySet().removeAll(lists());
@@ -293,6 +317,29 @@ class LostErasuresTest extends OperatedCluster {
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
     call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
     assertThat(call(LostErasuresTest::decodeAnn).text(0)).isEqualTo("ann");
+  }
+
+  @Test
+  void aListThatCannotBeWrittenAgainWholeCountsAsLost() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, PERSON);
+    backUp(IDS);
+    erase(PERSON);
+    restore(old);
+    call(it -> it.resume(IDS, 3));
+    cluster.witness.files().clear();
+    call(Permacode::resumeWithNothingLost);
+    scene.awaitStatus(status -> status.problems().isEmpty());
+    assertThat(lists()).isEmpty();
+    // The witness's entry now names a later list.
+    erase("ann");
+
+    foundAnotherCluster();
+    restoreBackupAs(IDS);
+    failure(Kind.UNAVAILABLE, it -> decode(it, 3, 3));
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 3))).contains("--erase-again");
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(3), false));
+    assertOnlyAnnIsErased();
   }
 
   @Test

@@ -65,7 +65,7 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
       return new Result(snapshot.version(), search.rows, codes.count(), search.notFound, List.of());
     }
     means.progress().show("Erasing");
-    Erasure erasure = snapshot.erase(codes);
+    Erasure erasure = snapshot.erase(codes, search.absent.stream().mapToLong(it -> it).toArray());
     List<Address> unreached = until == Until.GONE ? erasure.awaitGone() : erasure.awaitHidden();
     return new Result(erasure.version(), search.rows, erasure.count(), search.notFound, unreached);
   }
@@ -82,6 +82,7 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
     private static final Pattern THOUSANDS = Pattern.compile("\\D*[1-9]\\d{0,2}\\.000\\D*");
 
     final Set<Long> found = new HashSet<>();
+    final Set<Long> absent = new HashSet<>();
     long rows;
     long notFound;
     private final Snapshot asRead;
@@ -107,6 +108,7 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
     private void find(Strings cells) {
       BitSet invalid = new BitSet();
       Strings values = asRead.values(cells, invalid::set);
+      Strings exact = asWritten.values(cells, _ -> {});
       Codes read = asRead.find(cells);
       Codes written = asWritten.find(cells);
       for (int row = 0; row < cells.count(); row++) {
@@ -115,11 +117,16 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
         }
         if (!values.isNull(row) || invalid.get(row)) {
           found.addAll(List.of(read.array()[row], written.array()[row]));
-          notFound += read.has(row) || written.has(row) ? 0 : 1;
+          if (!read.has(row) && !written.has(row)) {
+            notFound++;
+            asRead.fingerprintIfLost(values, row).ifPresent(absent::add);
+            asWritten.fingerprintIfLost(exact, row).ifPresent(absent::add);
+          }
         }
       }
       found.remove(Codes.NONE);
       CatalogRequest.Erase.checkCount(found.size());
+      CatalogRequest.Erase.checkAbsentCount(absent.size());
       rows += cells.count();
     }
 

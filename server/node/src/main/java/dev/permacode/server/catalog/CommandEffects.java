@@ -136,7 +136,12 @@ final class CommandEffects {
         Math.max(drop.highestLost(), catalog.closure(id).map(Closure::highestCode).orElse(0L));
     long highest = Math.max(catalog.head(id).size(), highestLost);
     if (catalog.isAtLevel(6)) {
-      state.notedListsOf(id).addAll(state.log(id).lists.keySet());
+      state
+          .notedListsOf(id)
+          .addAll(
+              state.log(id).lists.keySet().stream()
+                  .filter(list -> !catalog.keepsToItself(id, list))
+                  .toList());
     }
     state.topology =
         Topologies.drop(

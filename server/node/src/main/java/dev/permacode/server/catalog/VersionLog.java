@@ -20,12 +20,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -48,6 +50,9 @@ final class VersionLog {
 
   /** Those versions by the ids of their lists, the oldest first. */
   final SequencedMap<Long, Long> lists = new LinkedHashMap<>();
+
+  /** The ids among those of erasures by earlier releases. */
+  final Set<Long> earlierLists = new HashSet<>();
 
   private final long[] shardDigests;
   private final long[] shardSizes;
@@ -82,6 +87,9 @@ final class VersionLog {
     long id = list == 0 ? version.digest() : list;
     erasures.add(version.version());
     lists.put(id, version.version());
+    if (list == 0) {
+      earlierLists.add(id);
+    }
   }
 
   Head head() {

@@ -40,7 +40,7 @@ import java.util.stream.LongStream;
  *       unless the dictionary is stopped or a fresh restore: then the catalog notes that it is
  *       lacked.
  *   <li>Only the catalog has it, since an earlier release erased or the witness is new. The keeper
- *       writes the list.
+ *       writes the list or, if this history has only a part of it, marks it as lost.
  *   <li>Both have it, and it is <em>settled</em>.
  * </ul>
  */
@@ -55,6 +55,9 @@ public final class ErasureKeeper {
 
   private static final Duration PATIENCE = Duration.ofMillis(400);
   private static final Duration LONG_PATIENCE = Duration.ofMillis(1500);
+
+  /** How often {@link #idOf} may have passed on to another id. */
+  private static final int MOST_IDS_OF_A_LIST = 64;
 
   private final Office office;
   private final Catalog catalog;
@@ -155,6 +158,7 @@ public final class ErasureKeeper {
       lists.addAll(catalog.lackedLists(spec.id()));
       if (catalog.closure(spec.id()).isPresent()) {
         lists.addAll(lastListsOf(spec, witness.otherHistories(false)));
+        lists.addAll(listing.lost(spec.origin()));
       }
       lists.removeAll(catalog.erasureLists(spec.id()));
     }
@@ -183,14 +187,18 @@ public final class ErasureKeeper {
     ErasedPlaces places = new ErasedPlaces(request.shards(), request.positions());
 
     return erasing.await(
-        List.of(request.dictionary(), request.at(), places.digest()),
+        List.of(
+            request.dictionary(), request.at(), Digests.fold(places.digest(), request.absent())),
         () -> erase(request, places),
         PermacodeException.unavailable("The erasure is still being written down.").afterChange());
   }
 
   private LoadState erase(CatalogRequest.Erase request, ErasedPlaces unnamed) {
     long dictionary = request.dictionary();
-    ErasureList list = new ListedStrings(office, pulses, dictionary, request.at()).listOf(unnamed);
+    ErasureList list =
+        new ListedStrings(office, pulses, dictionary, request.at())
+            .listOf(unnamed)
+            .withAbsent(request.absent());
     ErasedPlaces places = unnamed.ofList(idOf(dictionary, list, unnamed));
     if (catalog.erasedBy(dictionary, places.list()).isEmpty()) {
       ShardRoom.requireRoomToErase(catalog.topology(), dictionary, pulses);
@@ -304,6 +312,7 @@ public final class ErasureKeeper {
   /** Before a restore serves reads: notes the last list of each other copy. */
   void noteListsOfOtherCopies(long dictionary) {
     Set<Long> lists = lastListsOf(specOf(dictionary), witness.otherHistories(true));
+    watch.last().ifPresent(it -> lists.addAll(it.listing().lost(specOf(dictionary).origin())));
     if (!catalog.lackedLists(dictionary).containsAll(lists)) {
       office.propose(new Command.NoteLists(dictionary, toArray(lists), new long[0]));
     }
@@ -316,6 +325,7 @@ public final class ErasureKeeper {
     Set<Long> lacked = lacked(spec, listing);
     if (isFreshRestore) {
       lacked.addAll(lastListsOf(spec, others));
+      lacked.addAll(listing.lost(spec.origin()));
       lacked.removeAll(catalog.erasureLists(spec.id()));
     }
     return !listing.lists(spec.origin()).containsAll(lacked) || lacksDated(spec, others, listing);
@@ -388,8 +398,18 @@ public final class ErasureKeeper {
   }
 
   private boolean isListed(DictionarySpec spec, ErasureFiles.Listing listing) {
-    return listing.lists(spec.origin()).containsAll(catalog.erasureLists(spec.id()))
-        && markToWrite(spec, listing).isEmpty();
+    Set<Long> unlisted = unlisted(spec, listing);
+    return unlisted.isEmpty()
+        ? markToWrite(spec, listing).isEmpty()
+        : unlisted.stream().allMatch(id -> catalog.keepsToItself(spec.id(), id));
+  }
+
+  /** The oldest first. */
+  private Set<Long> unlisted(DictionarySpec spec, ErasureFiles.Listing listing) {
+    Set<Long> unlisted = catalog.erasureLists(spec.id());
+    unlisted.removeAll(listing.lists(spec.origin()));
+    unlisted.removeAll(listing.lost(spec.origin()));
+    return unlisted;
   }
 
   /** For status: the dictionaries whose erasures a restore could still undo. */
@@ -487,18 +507,30 @@ public final class ErasureKeeper {
 
   /** The oldest first, so that the last one's list vouches for all. */
   private void writeLists(DictionarySpec spec, ErasureFiles.Listing listing) {
-    Set<Long> unlisted = catalog.erasureLists(spec.id());
-    unlisted.removeAll(listing.lists(spec.origin()));
+    Set<Long> unlisted = unlisted(spec, listing);
+    boolean keepsSome = unlisted.removeIf(id -> catalog.keepsToItself(spec.id(), id));
     for (long id : unlisted) {
       ErasedPlaces places =
           catalog
               .erasedBy(spec.id(), id)
               .orElseThrow(() -> PermacodeException.unavailable("The catalog is being rebuilt."));
-      files.add(
-          spec.origin(),
-          id,
-          new ListedStrings(office, pulses, spec.id(), catalog.head(spec.id())).listOf(places));
+      ErasureList list =
+          new ListedStrings(office, pulses, spec.id(), catalog.head(spec.id())).listOf(places);
+      if (places.list() == 0 || isNamedBy(id, list)) {
+        files.add(spec.origin(), id, list);
+      } else {
+        files.markLost(spec.origin(), id);
+      }
     }
-    markToWrite(spec, listing).ifPresent(mark -> files.mark(spec.origin(), mark));
+    if (!keepsSome) {
+      markToWrite(spec, listing).ifPresent(mark -> files.mark(spec.origin(), mark));
+    }
+  }
+
+  /** A history that lacks some of a list's strings makes another list of its places. */
+  private static boolean isNamedBy(long id, ErasureList list) {
+    return LongStream.iterate(list.digest() | 1, it -> Digests.mix(it) | 1)
+        .limit(MOST_IDS_OF_A_LIST)
+        .anyMatch(it -> it == id);
   }
 }

@@ -15,13 +15,15 @@ import java.util.stream.Collectors;
 /**
  * The witness's folder of erasures. ORIGIN-ID.erased is an {@link ErasureList} of the dictionary
  * with that origin, and of every copy of it. The empty ORIGIN-ID.listed is a mark of {@link
- * dev.permacode.server.legacy.DatedErasures}. No file is ever changed or deleted. Thread-safe.
+ * dev.permacode.server.legacy.DatedErasures}. The empty ORIGIN-ID.lost tells of a list that could
+ * not be written again. No file is ever changed or deleted. Thread-safe.
  */
 public final class ErasureFiles {
   private static final String LIST = ".erased";
   private static final String MARK = ".listed";
+  private static final String LOST = ".lost";
   private static final Pattern NAME =
-      Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.(erased|listed)");
+      Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.(erased|listed|lost)");
 
   /** The names that the folder had throughout one call. */
   public static final class Listing {
@@ -42,6 +44,10 @@ public final class ErasureFiles {
 
     public Set<Long> marks(long origin) {
       return ids(origin, MARK);
+    }
+
+    public Set<Long> lost(long origin) {
+      return ids(origin, LOST);
     }
 
     private Set<Long> ids(long origin, String ending) {
@@ -98,6 +104,10 @@ public final class ErasureFiles {
   public void add(long origin, long id, ErasureList list) {
     folder.create(
         name(origin, id, LIST), Frame.encode(ErasureList.class, list, FormatLevel.newest()));
+  }
+
+  public void markLost(long origin, long id) {
+    folder.create(name(origin, id, LOST), new byte[0]);
   }
 
   public void mark(long origin, long id) {

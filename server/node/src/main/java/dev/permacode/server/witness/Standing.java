@@ -69,7 +69,7 @@ public final class Standing {
         catalog.lastErasure(id),
         catalog.alteredRule(id).erasedMillis(),
         0,
-        catalog.lastErasureList(id));
+        catalog.keepsToItself(id, catalog.lastErasureList(id)) ? 0 : catalog.lastErasureList(id));
   }
 
   /**

@@ -32,6 +32,12 @@ An erasure is first a file in the witness, and nothing calls it off. `ErasureKee
 - **That an id in a spelling of its own is never erased.** A history with another rule can erase it, and the id would then get a second code. The rule's locked copy of it is now used whenever it decodes to null.
 - **That a value has one code in all copies.** After a loss it is loaded again under a second, and a backup of the lost history still has the first. A tester (a model) brought it back that way.
   So a list also names the ranges that its history had retired. A copy that has codes there holds each of those strings against the fingerprints, and every other copy pays nothing. Gaps of imports are left out, since they can span a whole dictionary.
+- **That a value which is not found needs no erasing.** Only the lost versions may have had it, and their backup brought it back. Where codes are retired, the client now sends the fingerprints of such values. That tells it nothing, since it has the seed and the values.
+  To refuse every restore of a backup with retired codes would have been less code, but it gives up the lists just where they are needed.
+- **That a range can be walked code by code.** An import with a gap of 10^12 kept a `resume` busy for ever. The leader now walks the positions that have strings.
+- **That every earlier erasure should be listed.** 0.6.0 could erase from a restore that was not resumed, and the upgrade then erased the value from the original. Such a restore now tells no other copy of them until its `resume`.
+- **That a catalog can write any of its lists again.** A history that had lost the values wrote an empty list under the same id. The digest must now lead to the id, or the list is marked as lost.
+  Only to leave it out was not enough: an entry names just the last list, so the next erasure would have covered the loss.
 - **That every node can read the witness.** In seed 487 a zone was cut off from it, and a held restore's only replicas there decoded nothing. Such a node now gets lists through the leader.
 - **That each step of a `resume` could wait for a listing of its own.** With a slow witness each retry used up one step's result and timed out at the next. Finished work is now kept for a minute.
 

@@ -245,6 +245,30 @@ class LostErasuresTest extends OperatedCluster {
   }
 
   @Test
+  void aListIsCommittedOverTheGapsOfARetiredImport() {
+    long top = 1L << 40;
+    backUp(IDS);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    List<Drive.Image> old = scene.copyDisks();
+    long version = call(it -> importPair(it, IDS, PERSON, top)).version();
+    backUp(IDS);
+    restore(old);
+    call(it -> it.resume(IDS, top));
+    call(it -> it.resume(IDS));
+    load(IDS, PERSON);
+    erase(PERSON);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+
+    call(it -> it.resume(IDS, 2 * top));
+    call(it -> it.resume(IDS));
+    assertThat(kinds()).contains(Version.Kind.ERASE);
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, version, 2, top)))
+        .containsExactly("bob", null);
+  }
+
+  @Test
   void aLeaderThatStartsWithoutTheWitnessDecodesAndWritesTheListsOnceItIsBack() {
     erase("ann");
     cluster.witness.files().keySet().removeAll(lists());

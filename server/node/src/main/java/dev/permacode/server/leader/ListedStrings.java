@@ -79,25 +79,42 @@ final class ListedStrings {
     ErasedValues erased = ErasedValues.NONE.plus(List.of(list));
     Lineage history = office.catalog.lineage(dictionary);
     LongStream.Builder found = LongStream.builder();
-    positionsAmong(list.codes(), erased).forEach(found);
+    erasedAmong(positionsOf(list.codes()), erased).forEach(found);
     for (ErasureList.Retired range : list.retired()) {
       long end = Math.min(range.upTo(), at.size());
-      for (long first = history.firstInUseAbove(range.after()); first <= end; ) {
-        long last = Math.min(end, first + CODES_AT_A_TIME - 1);
-        positionsAmong(LongStream.rangeClosed(first, last).toArray(), erased).forEach(found);
-        first = history.firstInUseAbove(last);
+      // An imported string's position may be below its code.
+      Lineage.Import cut = history.importOf(range.after() + 1);
+      long first = positionAbove(history, cut == null ? range.after() : cut.sizeBefore());
+      while (first <= end) {
+        long[] some =
+            LongStream.iterate(first, it -> it <= end, it -> positionAbove(history, it))
+                .limit(CODES_AT_A_TIME)
+                .toArray();
+        erasedAmong(some, erased).forEach(found);
+        first = positionAbove(history, some[some.length - 1]);
       }
     }
     long[] positions = found.build().sorted().distinct().toArray();
     return new ErasedPlaces(shardsOf(positions, false), positions);
   }
 
-  private LongStream positionsAmong(long[] codes, ErasedValues erased) {
-    long[] positions = positionsOf(codes);
-    long[] fingerprints =
-        fingerprintsOf(new ErasedPlaces(shardsOf(positions, false), positions)).fingerprints();
+  /** The next one that has a string, or is beyond the head. An import's gaps can be vast. */
+  private static long positionAbove(Lineage history, long position) {
+    long next = history.firstInUseAbove(position);
+    for (Lineage.Import it = history.importOf(next);
+        it != null && next > it.sizeBefore() + it.count();
+        it = history.importOf(next)) {
+      next = history.firstInUseAbove(it.size());
+    }
+    return next;
+  }
+
+  private LongStream erasedAmong(long[] positions, ErasedValues erased) {
+    Reply.Fingerprints found =
+        fingerprintsOf(new ErasedPlaces(shardsOf(positions, false), positions));
+    long[] fingerprints = found.fingerprints();
     return IntStream.range(0, positions.length)
-        .filter(row -> erased.has(fingerprints[row]))
+        .filter(row -> erased.mayHave(found.codes()[row]) && erased.has(fingerprints[row]))
         .mapToLong(row -> positions[row]);
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -118,12 +119,22 @@ final class Stragglers {
     movedFrom(List.of(node)).keySet().stream()
         .filter(other -> other != node && !hasStopped(other) && !of(other).isIdle())
         .forEach(group::add);
+    Optional<Verdict> together = judge(group, List.of());
+    // A disk that has all but stopped must not wait for one sound stand-in that is merely late.
+    return together.isEmpty() && group.size() == 2 && hasHung(node) && isSound(group.getLast())
+        ? judge(List.of(node), List.of(group.getLast()))
+        : together;
+  }
+
+  private Optional<Verdict> judge(List<Integer> group, List<Integer> mayBeBusy) {
     Map<Integer, List<Integer>> moved = movedFrom(group);
     // Two that have stopped must not wait for each other.
     moved.keySet().removeIf(other -> group.equals(List.of(other)) || hasStopped(other));
     if (moved.isEmpty()
         || !group.stream().allMatch(it -> of(it).busyNanos() > pauseNanos)
-        || !moved.keySet().stream().allMatch(it -> counts.containsKey(it) && of(it).isIdle())) {
+        || !moved.keySet().stream()
+            .allMatch(
+                it -> counts.containsKey(it) && (of(it).isIdle() || mayBeBusy.contains(it)))) {
       return Optional.empty();
     }
     double theirs =
@@ -154,6 +165,27 @@ final class Stragglers {
       after = after.striking(node);
     }
     return byServer(nodes.stream().flatMap(node -> shardsOf(node).stream()).toList(), after);
+  }
+
+  /** Whether it has stood still for half as long as the finished nodes needed in all. */
+  private boolean hasHung(int node) {
+    return (double) of(node).stillNanos() > Math.max(usualNanos() / 2, (double) pauseNanos);
+  }
+
+  /** Whether it will have needed under twice as long as the finished nodes. */
+  private boolean isSound(int node) {
+    return (double) of(node).searches.busyNanos() + nanosLeft(node) < 2 * usualNanos();
+  }
+
+  /** The mean time that the finished nodes searched for, or 0 until most have finished. */
+  private double usualNanos() {
+    LongSummaryStatistics finished =
+        counts.values().stream()
+            .map(Counts::searches)
+            .filter(it -> it.isIdle() && it.done() > 0)
+            .mapToLong(Work::busyNanos)
+            .summaryStatistics();
+    return 2 * finished.getCount() > counts.size() ? finished.getAverage() : 0;
   }
 
   private boolean hasStopped(int node) {

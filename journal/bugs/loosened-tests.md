@@ -267,4 +267,38 @@ The changelog has an upgrade step for it, but a step is no fix. Only the refusal
 The test was wrong. Only calls that wait together are promised one load, and a lone call waits for nothing. The simulator may take the core from the calling thread for up to 50 ms between two calls.
 In the failing seed the first ten calls were looked up and began their load without the other forty. No product can know that more calls are coming.
 
-The calls now queue behind a lookup of no values, which paused nodes hold up until all 50 are made. The seed, the calls and every assertion are the same, and none of 200 seeds fails. It has yet to have a second reader.
+The calls now queue behind a lookup of no values, which paused nodes hold up until all 50 are made. The seed, the calls and every assertion are the same, and none of 200 seeds fails.
+
+## A reading of the last changes before the release
+
+A second reader (a model) judged the changes after c6775767, through b4a91048. It wrote none of them, and ran nothing. `docs/promises.md` did not change.
+
+| Change | Verdict |
+|---|---|
+| `SimWitness.keepLists` (59b13ce1) | **Less strict than it need be, and not approved.** A `Lifetime` restores a dropped dictionary, whose lists are nowhere else, so those must be spared. But every dictionary's are, and storms erase only in the seeds that start a `Lifetime`. So no storm loses a list any more, and only scripted tests show that a leader writes them again. Only that one origin's lists should be kept. `Lifetime` itself did not change. |
+| `Ledger.mayDecode` | Loosened as far as the rule demands: an erasure holds from when its list is in the witness. An erased value still may never decode. It takes the list's word for the codes, and doesn't require that the erasure commits later. Only `HistoriesDrill` holds nulls against what clients asked for. |
+| `AllIsWell` passes over a rack that has every seed | As strict. The warning is new, and nothing in a run could end it. The cold start still follows. |
+| `Autopsy`, `CaseSpotter`, `Settings.mergePolicy` | As strict. They only count cases, and one more must be reached. A quarter of the seeds now merge in tiers. |
+| `GetOrAssignTest` (0246d401) | The old test was wrong, since the manual promises one load only to calls that are waiting. The new one has the same seed, calls and assertions, and still fails if waiting calls don't share a version. |
+| `EarlierErasuresTest` | Now approved. It waits for a clean `status`, as the changelog's upgrade step says. `LostErasuresTest` starts a leader while the witness is away, though not on an earlier release's disks. |
+| `DatedErasuresTest` | Stricter. It makes a real erasure, and older disks must decode nothing. That puts back the promise which the last reader found weaker. |
+| `ErasurePlants` | As strict. Three plants follow the source, and two are new. |
+| `LoadLine` | The model was wrong. It gave a partition's run and a backfill different paths for the same file, which the product now compares. `Promises` and `Lake` did not change. |
+| `MergePolicyTest` allows 644 files where it allowed 260 | Loosened exactly as far as the policy, from 256 to 640. Its limits on rewrites and on a merge's size are the same, and `PackAgeingTest` holds a small heap to 280. |
+| `MarksTest` | It follows the rule that a retry's input may not shrink, and requires that refusal. The same three wrong pairs are refused, now in rising size. |
+| `FlushingTest`, `RepeatedRowsTest`, `OutputTest`, `BitmapTablesTest` | Stricter: one more flush, a refusal where a load passed, a file that has only shrunk, and no advice that gives a wrong count. |
+| `spark_checks.py` | It requires the refusal's cause where it required the advice, which depends on what other checks have loaded. `RulingTest` requires the advice, and the load with `as_="integer"` must still give the same codes. |
+| The other tests that existed | They gain cases, follow a signature or share a helper. The changes to `NotesTest`'s steps, `MergeChecks` and `TableChecks` are the last reader's. |
+| A follower's first read of a list fails in half of the seeds (a33a16e4) | Stricter. It adds a fault, and the check of late messages is the same. |
+| `catching-seeds.tsv` (b4a91048) | As strict. The seeds were found anew, no plant is gone, and two are added. |
+| `SlowDisksTest`, `SignalsTest`, the simulator's `Recovery` jobs | They did not change. The fix for a hung disk (61129833) is in the product. |
+
+The late changes to the log and the leader were read as code, for a way to lose a committed entry. None was found.
+
+| Change | Why it loses nothing |
+|---|---|
+| The same runs never raise a gate's floor (e9624552) | The gate acts as the old one would if those later surveys had gone unanswered, which could always happen. The first floor is as before. `rejoin.pml` still has the old rule, which includes these runs. |
+| A restarted voter is absent until it has caught up (fbadbc65) | Only `status` and the choice of seats read that, and no quorum does. A voter that is catching up and is no member yet now counts as vacant, so its seat may move sooner, by the usual change of voters. |
+| One note of the witness at a time (df5ff581) | Nothing is told before its note is applied, as before. The wait is bounded, and the end of a lead fails the note. |
+| An heir must have just reached the witness (b61739bd) | It only narrows who is asked to stand. The election is the usual one. |
+| `ErasureKeeper`, `ListedStrings`, `Stragglers` (d0256ead, 44da8f32, 61129833) | They change what an erasure lists and which node searches, and not how the log commits. They were read only for that. |

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,6 +42,8 @@ public final class SimWitness {
   /** Is told of each erasure's list as it lands, with its origin. */
   BiConsumer<Long, ErasureList> onList = (_, _) -> {};
 
+  private static final String LISTS = "erasures/";
+
   private final World world;
   private final SortedMap<String, byte[]> files = new TreeMap<>();
   private final SortedMap<String, byte[]> underTheMount = new TreeMap<>();
@@ -53,7 +56,7 @@ public final class SimWitness {
   private final Set<String> unreadable = new TreeSet<>();
   private final List<WitnessEntry> forgotten = new ArrayList<>();
   private boolean cutsOffWriters;
-  private boolean keepsLists;
+  private LongPredicate keepsListsOf = _ -> false;
   private Predicate<String> failsFirstListRead = _ -> false;
   private int writes;
   private Duration delay = Duration.ZERO;
@@ -82,11 +85,17 @@ public final class SimWitness {
   }
 
   /**
-   * From now on it keeps the lists of erasures when it is emptied. A dropped dictionary's are
-   * nowhere else.
+   * From now on it keeps these origins' lists of erasures when it is emptied. A dropped
+   * dictionary's are nowhere else.
    */
-  public void keepLists() {
-    keepsLists = true;
+  public void keepListsOf(LongPredicate origins) {
+    keepsListsOf = origins;
+  }
+
+  private boolean isKeptList(String name) {
+    int start = LISTS.length();
+    return name.startsWith(LISTS)
+        && keepsListsOf.test(HexFormat.fromHexDigitsToLong(name, start, start + 16));
   }
 
   /** Adds this to each way of every call. */
@@ -156,7 +165,7 @@ public final class SimWitness {
           long term = emptiedInTerm.getAsLong();
           if (term != 0 && lastEmptied.getAndSet(term) != term) {
             entries().forEach(forgotten::add);
-            files.keySet().removeIf(name -> !keepsLists || !name.startsWith("erasures/"));
+            files.keySet().removeIf(name -> !isKeptList(name));
           }
         };
     return new View(process, "", emptyIfDue);

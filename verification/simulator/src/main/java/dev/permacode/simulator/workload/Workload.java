@@ -129,7 +129,7 @@ public final class Workload {
   public void startLifetime(Duration span) {
     Lifetime lifetime =
         new Lifetime(
-            "life" + operations.size(),
+            LifetimeJob.NAME_PREFIX + operations.size(),
             options(),
             new MemoryLocation(),
             (what, met, detail) -> {

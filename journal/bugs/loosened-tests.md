@@ -182,7 +182,7 @@ These changed when `--witness none` went, and [lists](../erasure-lists.md) and [
 
 | Test | Change |
 |---|---|
-| Every simulated test and seed that had no witness | It has a default one that each new leader finds empty (`Settings.witnessLasts`). So only the nodes' evidence shows a loss, as before. In storms that witness now fails and hangs too. It keeps its lists of erasures once a `Lifetime` has begun. |
+| Every simulated test and seed that had no witness | It has a default one that each new leader finds empty (`Settings.witnessLasts`). So only the nodes' evidence shows a loss, as before. In storms that witness now fails and hangs too. It keeps only the lists of the dictionaries that a `Lifetime` drops. |
 | `ToldOnlyOnceWitnessed` | It now checks those runs too. In them "latest" is owed from when anyone was told of a commit, as with any witness, and no longer from the commit. |
 | `LocalNodes`, `SoloNode` and other nodes in a test's JVM | They have a witness in memory. `LocalNodes` empties it whenever all nodes have stopped. |
 | Four tests of `HistoryTest`, one of `RemadeClusterTest` | The node gets a new default witness at each start. Their assertions are the same. |
@@ -275,7 +275,7 @@ A second reader (a model) judged the changes after c6775767, through b4a91048. I
 
 | Change | Verdict |
 |---|---|
-| `SimWitness.keepLists` (59b13ce1) | **Less strict than it need be, and not approved.** A `Lifetime` restores a dropped dictionary, whose lists are nowhere else, so those must be spared. But every dictionary's are, and storms erase only in the seeds that start a `Lifetime`. So no storm loses a list any more, and only scripted tests show that a leader writes them again. Only that one origin's lists should be kept. `Lifetime` itself did not change. |
+| `SimWitness.keepLists` (59b13ce1) | **Less strict than it need be, and not approved.** A `Lifetime` restores a dropped dictionary, whose lists are nowhere else, so those must be spared. But every dictionary's are, and storms erase only in the seeds that start a `Lifetime`. So no storm loses a list any more, and only scripted tests show that a leader writes them again. Only that one origin's lists should be kept. `Lifetime` itself did not change. It has since been narrowed so (`keepListsOf`), and this reader approved that. |
 | `Ledger.mayDecode` | Loosened as far as the rule demands: an erasure holds from when its list is in the witness. An erased value still may never decode. It takes the list's word for the codes, and doesn't require that the erasure commits later. Only `HistoriesDrill` holds nulls against what clients asked for. |
 | `AllIsWell` passes over a rack that has every seed | As strict. The warning is new, and nothing in a run could end it. The cold start still follows. |
 | `Autopsy`, `CaseSpotter`, `Settings.mergePolicy` | As strict. They only count cases, and one more must be reached. A quarter of the seeds now merge in tiers. |

@@ -302,3 +302,11 @@ The late changes to the log and the leader were read as code, for a way to lose 
 | One note of the witness at a time (df5ff581) | Nothing is told before its note is applied, as before. The wait is bounded, and the end of a lead fails the note. |
 | An heir must have just reached the witness (b61739bd) | It only narrows who is asked to stand. The election is the usual one. |
 | `ErasureKeeper`, `ListedStrings`, `Stragglers` (d0256ead, 44da8f32, 61129833) | They change what an erasure lists and which node searches, and not how the log commits. They were read only for that. |
+
+## A name's lost codes, once another dictionary has retired them
+
+Seed 3675 failed at b4a91048 with "the name 'b' gave code 1 again". A dictionary `b` gave code 1 and was lost. In another history a second dictionary had that name, was resumed after code 9, and gave code 10.
+The disks then went back to when the second was called `a`. The operator dropped it and created a third, `b`, which began at 1. No dictionary gave a code twice, and the three have different marks.
+
+`Recollection` already held that a drop gives up a dictionary's codes under every name. But it kept the first one's code apart, though the second had retired it. It now counts a name's lower codes as those of the dictionary that has gone on after them.
+Had the second been dropped as `b`, the old check would have passed too. The seed's workload and timing are unchanged. Whether 0.6.0 behaves alike was not tried.

@@ -38,6 +38,12 @@ final class Recollection {
     require(
         byName.put(new Place(dictionary.name(), pair.code()), dictionary.identity()) == null,
         "the name '%s' gave code %d again".formatted(dictionary.name(), pair.code()));
+    // A dictionary that goes on after a name's lost codes has retired them, and so now owns them.
+    byName.replaceAll(
+        (place, owner) ->
+            place.owner().equals(dictionary.name()) && place.code() < pair.code()
+                ? dictionary.identity()
+                : owner);
     Set<String> owed = nulls.computeIfAbsent(dictionary.identity(), _ -> new TreeSet<>());
     require(rule.nulls().containsAll(owed), "a load ran without some of the nulls " + owed);
     owed.addAll(rule.nulls());

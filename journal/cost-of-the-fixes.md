@@ -110,3 +110,16 @@ The same command ran in turns with 78d2137f, on a virtual EPYC with 32 cores tha
 | Each run's worst hour, in seconds | 3.20, 1.82, 4.10 | 2.89, 1.69, 3.42 |
 
 The difference is within the noise. Two of 15 hours took over 2.5 s before, and three after.
+
+## The fixes after 0.6.0
+
+`bin/bench hourly --dictionary 100000000 --hours 5 --rest 0` ran alternately on f77c00bd and 7c755e98, three times each, on an idle 32-core EPYC. Every code was checked.
+
+| | f77c00bd | 7c755e98 |
+|---|---|---|
+| Each run's median hour, s | 1.59, 1.35, 1.33 | 2.93, 1.49, 1.26 |
+| Its core-seconds | 39.7, 34.2, 31.1 | 35.3, 32.4, 30.6 |
+| Each run's worst hour, s | 4.28, 3.95, 3.06 | 4.45, 2.62, 3.17 |
+
+No difference shows beyond the noise. In both builds some hours lost 1.5 to 2 s in the phase that writes the codes, and some about a second in the commit. That was not traced, and the run with a median of 2.93 s had three such hours.
+What leases cost pinned reads was not measured.

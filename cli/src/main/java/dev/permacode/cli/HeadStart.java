@@ -14,7 +14,7 @@ import dev.permacode.core.values.SpellingScan;
 import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.Twins;
 import dev.permacode.formats.parquet.PageRehearsal;
-import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.folders.manifest.OutputFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static dev.permacode.cli.support.Words.counted;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.core.env.SystemScheduler;
-import dev.permacode.pipeline.output.Adoption;
+import dev.permacode.pipeline.folders.output.Adoption;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.ArrayList;

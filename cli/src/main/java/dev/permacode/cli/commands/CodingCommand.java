@@ -1,7 +1,7 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.client.Permacode;
-import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.pipeline.worker.Workers;
 import java.util.List;

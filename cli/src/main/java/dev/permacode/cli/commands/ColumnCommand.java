@@ -4,7 +4,7 @@ import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.formats.Input.Layout;
-import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.Coder;

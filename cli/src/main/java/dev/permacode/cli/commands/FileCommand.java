@@ -4,8 +4,8 @@ import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
-import dev.permacode.pipeline.input.Selection;
-import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.dataset.Part;
+import dev.permacode.pipeline.folders.input.Selection;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package dev.permacode.pipeline.columns;
 import dev.permacode.core.MarkSeals;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Batches;
-import dev.permacode.pipeline.input.Listed;
-import dev.permacode.pipeline.manifest.NamedMark;
+import dev.permacode.pipeline.dataset.NamedMark;
+import dev.permacode.pipeline.folders.input.Listed;
 import java.util.List;
 import java.util.Map;
 

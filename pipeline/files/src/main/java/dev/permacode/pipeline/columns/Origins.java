@@ -3,7 +3,7 @@ package dev.permacode.pipeline.columns;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.pipeline.manifest.NamedMark;
+import dev.permacode.pipeline.dataset.NamedMark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -12,7 +12,7 @@ import dev.permacode.formats.Cursor;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
-import dev.permacode.pipeline.manifest.NamedMark;
+import dev.permacode.pipeline.dataset.NamedMark;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package dev.permacode.pipeline.columns;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.ValueNumbering;
 import dev.permacode.formats.bitmap.Bitmap;
-import dev.permacode.pipeline.manifest.NamedMark;
+import dev.permacode.pipeline.dataset.NamedMark;
 import java.util.BitSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

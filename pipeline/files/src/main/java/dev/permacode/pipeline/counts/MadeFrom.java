@@ -3,9 +3,9 @@ package dev.permacode.pipeline.counts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.Sha256;
-import dev.permacode.pipeline.input.InputFile;
-import dev.permacode.pipeline.input.Listed;
-import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.folders.input.Listed;
+import dev.permacode.pipeline.folders.manifest.Manifest;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;

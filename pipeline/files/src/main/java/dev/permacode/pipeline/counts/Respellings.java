@@ -2,8 +2,8 @@ package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.bitmap.BitmapFormat;
-import dev.permacode.pipeline.input.Globs;
-import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.folders.input.Globs;
+import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package dev.permacode.pipeline.counts;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
-import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.dataset.InputFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,8 +3,8 @@ package dev.permacode.pipeline.tasks;
 import dev.permacode.client.Import;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.PairSection;
-import dev.permacode.pipeline.input.Inputs;
-import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.dataset.Part;
+import dev.permacode.pipeline.folders.input.Inputs;
 import java.io.IOException;
 import java.util.List;
 

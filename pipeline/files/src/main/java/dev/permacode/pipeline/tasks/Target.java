@@ -2,7 +2,7 @@ package dev.permacode.pipeline.tasks;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Snapshot;
-import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.permacode.pipeline.worker;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.SystemScheduler;
-import dev.permacode.pipeline.manifest.OutputFolder;
-import dev.permacode.pipeline.manifest.Part;
-import dev.permacode.pipeline.output.FolderOutlet;
-import dev.permacode.pipeline.output.OutputRequest;
+import dev.permacode.pipeline.dataset.Part;
+import dev.permacode.pipeline.folders.manifest.OutputFolder;
+import dev.permacode.pipeline.folders.output.FolderOutlet;
+import dev.permacode.pipeline.folders.output.OutputRequest;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;

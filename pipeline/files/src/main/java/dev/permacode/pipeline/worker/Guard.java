@@ -3,7 +3,7 @@ package dev.permacode.pipeline.worker;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
-import dev.permacode.pipeline.input.Glob;
+import dev.permacode.pipeline.folders.input.Glob;
 import dev.permacode.store.Linkless;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;

@@ -2,7 +2,7 @@ package dev.permacode.pipeline.worker;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.folders.manifest.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.formats.Batches;
 import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.columns.Table;
-import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.nio.LongBuffer;

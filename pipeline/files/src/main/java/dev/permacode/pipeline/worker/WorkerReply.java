@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.client.Receipt;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Reply;
-import dev.permacode.pipeline.output.Draft;
+import dev.permacode.pipeline.dataset.Draft;
 import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.pipeline.tasks.LoadTask;
 import dev.permacode.records.BackupManifest;

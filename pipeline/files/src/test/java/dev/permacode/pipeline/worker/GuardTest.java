@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.security.Limits;
-import dev.permacode.pipeline.input.Inputs;
-import dev.permacode.pipeline.input.Selection;
-import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.dataset.Part;
+import dev.permacode.pipeline.folders.input.Inputs;
+import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;

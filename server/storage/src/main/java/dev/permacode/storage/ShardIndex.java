@@ -4,6 +4,7 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.MergeRule;
 import dev.permacode.storage.index.Outline.Boundary;
@@ -59,6 +60,11 @@ final class ShardIndex {
 
   List<IndexRun> runs() {
     return runs;
+  }
+
+  /** Adds the tables that every probe needs before it can read a page of entries or a string. */
+  void wantOutlines(Ranges ranges) {
+    runs.forEach(run -> run.wantOutline(ranges));
   }
 
   /** The newest version that is known to need no more runs. */

@@ -99,6 +99,11 @@ public final class IndexRun {
     return header.firstRank() + header.count();
   }
 
+  /** The share of its shard's keys that ask it. */
+  public double shareOfKeys() {
+    return 1;
+  }
+
   public long parentDigest() {
     return header.parentDigest();
   }

@@ -88,7 +88,7 @@ final class WitnessPlants {
           new Plant(
               "a restore is resumed below another cluster's codes",
               "test BackupTest aNewClusterLearnsTheHighestCodeFromTheOldOnesWitness",
-              new Edit(KEEPER, "catalog.restoredRule(spec.id()).isPresent()", "false")),
+              new Edit(KEEPER, "catalog.state(spec.id()).isUnresumedRestore()", "false")),
           new Plant(
               "a restore ends without a majority",
               "test BackupTest aRestoreWithoutAMajorityIsOfNoUseUntilItIsRunAgain",

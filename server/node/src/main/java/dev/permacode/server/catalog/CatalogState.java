@@ -8,11 +8,9 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Closure;
-import dev.permacode.records.Hold;
 import dev.permacode.records.LastBackup;
 import dev.permacode.records.StoredPosition;
 import dev.permacode.records.StoredWorker;
-import dev.permacode.records.UnfinishedRestore;
 import dev.permacode.records.WitnessedVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,10 +28,9 @@ final class CatalogState {
   final Supplier<Spool> newSpool;
   final Map<Long, VersionLog> logs = new LinkedHashMap<>();
   final Map<Long, Attempt> attempts = new LinkedHashMap<>();
-  final Map<Long, Closure> closures = new LinkedHashMap<>();
-  final Map<Long, Hold> holds = new LinkedHashMap<>();
+
   final List<StoredWorker> workers = new ArrayList<>();
-  final Map<Long, UnfinishedRestore> restores = new LinkedHashMap<>();
+
   final Map<Long, LastBackup> backups = new LinkedHashMap<>();
   final Map<Long, WitnessedVersion> witnessed = new LinkedHashMap<>();
 
@@ -80,7 +77,9 @@ final class CatalogState {
         topology.layout(dictionary).spec().origin(), _ -> new TreeSet<>());
   }
 
-  void closeAll(String evidence) {
-    logs.keySet().forEach(id -> closures.putIfAbsent(id, new Closure(id, evidence, 0)));
+  void stopAll(String evidence) {
+    logs.forEach(
+        (id, log) ->
+            log.state = log.state.stop(log.state.closure().orElse(new Closure(id, evidence, 0))));
   }
 }

@@ -13,7 +13,6 @@ import dev.permacode.records.Command;
 import dev.permacode.records.Hold;
 import dev.permacode.records.StoredAlteredRule;
 import dev.permacode.records.StoredWorker;
-import dev.permacode.records.UnfinishedRestore;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.records.WitnessedVersion;
 import java.time.Instant;
@@ -64,13 +63,15 @@ final class CommandEffects {
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
       case Command.Witness adopted -> state.witness = adopted.identity();
       case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
-      case Command.Halt halt -> state.closeAll(halt.reason());
+      case Command.Halt halt -> state.stopAll(halt.reason());
       case Command.Close close ->
           close.closures().stream().filter(it -> catalog.has(it.dictionary())).forEach(this::close);
       case Command.RuleLost lost -> noteLostRule(lost);
       case Command.ErasureLost lost ->
-          state.closures.computeIfPresent(
-              lost.dictionary(), (_, it) -> it.withLostErasure(lost.erasedMillis()));
+          catalog
+              .state(lost.dictionary())
+              .closure()
+              .ifPresent(it -> stop(it.withLostErasure(lost.erasedMillis())));
       case Command.NoteLists note -> noteLists(note);
       case Command.Resume resume -> resume(resume);
       case Command.HoldLoads held -> holdLoads(held.hold());
@@ -103,16 +104,19 @@ final class CommandEffects {
     if (!catalog.hasEverHad(id)
         && state.topology.layouts().stream().noneMatch(it -> it.spec().origin() == spec.origin())) {
       create(begin.create());
-      state.log(id).rules.restoreThrough(begin.rules(), begin.target().version());
-      state.log(id).rules.restored = Optional.of(StoredAlteredRule.of(catalog.alteredRule(id)));
-      state.restores.put(id, new UnfinishedRestore(id, begin.target()));
-      holdLoads(new Hold(id, LostHistory.RESTORED));
+      VersionLog log = state.log(id);
+      log.rules.restoreThrough(begin.rules(), begin.target().version());
+      log.state =
+          new DictionaryState.Restoring(
+              new Hold(id, LostHistory.RESTORED),
+              StoredAlteredRule.of(catalog.alteredRule(id)),
+              begin.target().toHead());
     }
   }
 
   private void addVersions(Command.AddVersions add) {
     VersionLog log = state.log(add.dictionary());
-    long target = catalog.restoreTarget(add.dictionary()).map(Head::version).orElse(0L);
+    long target = log.state.restoreTarget().map(Head::version).orElse(0L);
     for (VersionRecord record : add.records()) {
       if (log.head().version() < target && record.parent().toHead().equals(log.head())) {
         log.append(record);
@@ -122,10 +126,11 @@ final class CommandEffects {
 
   private void finishRestore(Command.FinishRestore finish) {
     long id = finish.dictionary();
-    if (catalog.restoreTarget(id).equals(Optional.of(catalog.head(id)))
+    VersionLog log = state.log(id);
+    if (log.state.restoreTarget().equals(Optional.of(log.head()))
         && state.topology.layout(id).epoch() == finish.epoch()) {
-      state.log(id).rules.limitSurveyTo(state.log(id).count(catalog.head(id)));
-      state.restores.remove(id);
+      log.rules.limitSurveyTo(log.count(log.head()));
+      log.state = log.state.finishRestore();
     }
   }
 
@@ -133,7 +138,8 @@ final class CommandEffects {
     long id = drop.dictionary();
     DictionarySpec spec = state.topology.layout(id).spec();
     long highestLost =
-        Math.max(drop.highestLost(), catalog.closure(id).map(Closure::highestCode).orElse(0L));
+        Math.max(
+            drop.highestLost(), catalog.state(id).closure().map(Closure::highestCode).orElse(0L));
     long highest = Math.max(catalog.head(id).size(), highestLost);
     if (catalog.isAtLevel(6)) {
       state
@@ -151,15 +157,14 @@ final class CommandEffects {
                 spec.origin(),
                 spec.name(),
                 highest,
-                state.closures.containsKey(id),
+                catalog.state(id).isStopped(),
                 drop.keepsRules() ? newestRuleOf(id) : catalog.alteredRule(id),
-                drop.keepsRules() && catalog.restoredRule(id).isPresent()));
+                drop.keepsRules() && catalog.state(id).isUnresumedRestore()));
     state.logs.remove(id);
-    state.closures.remove(id);
-    state.holds.remove(id);
+
     state.witnessed.remove(id);
     state.backups.remove(id);
-    state.restores.remove(id);
+
     state.attempts.values().removeIf(open -> open.dictionary() == id);
   }
 
@@ -202,7 +207,7 @@ final class CommandEffects {
   /** R1. A load id has at most one open attempt and none once committed, so it commits once. */
   private void commit(Command.Commit commit) {
     Attempt attempt = state.attempts.get(commit.attempt());
-    if (attempt == null || state.closures.containsKey(attempt.dictionary())) {
+    if (attempt == null || catalog.state(attempt.dictionary()).isStopped()) {
       return;
     }
     VersionLog log = state.log(attempt.dictionary());
@@ -211,20 +216,20 @@ final class CommandEffects {
         || log.rules.now().rule().id() != commit.values().rule()) {
       return;
     }
-    Optional<Hold> hold = catalog.hold(attempt.dictionary());
+    Optional<Hold> hold = log.state.hold();
     Optional<Hold.Plan> plan = hold.flatMap(Hold::plan);
     if (plan.stream().allMatch(it -> it.isMetBy(commit))) {
       log.append(commit, attempt, plan);
     }
     // A plan has one try, so the importer hears that its strings were not as it meant them.
-    hold.ifPresent(it -> state.holds.put(it.dictionary(), new Hold(it.dictionary(), it.reason())));
+    hold.ifPresent(it -> log.state = log.state.withHold(new Hold(it.dictionary(), it.reason())));
     state.attempts.remove(attempt.id());
   }
 
   private void erase(Command.Erase erase) {
     long id = erase.dictionary();
     if (catalog.knows(id, erase.at().toHead())
-        && !state.closures.containsKey(id)
+        && !catalog.state(id).isStopped()
         && !(erase.sparesStrays() && state.log(id).rules.hasStraysSince(erase.at().version()))) {
       state.log(id).erase(erase);
     }
@@ -240,7 +245,7 @@ final class CommandEffects {
     long id = hold.dictionary();
     if (catalog.has(id)
         && hold.plan().stream().allMatch(plan -> plan.parent().toHead().equals(catalog.head(id)))) {
-      state.holds.put(id, hold);
+      state.log(id).state = catalog.state(id).withHold(hold);
       state
           .attempts
           .values()
@@ -256,28 +261,38 @@ final class CommandEffects {
 
   private void close(Closure closure) {
     if (!catalog.lineage(closure.dictionary()).isResumedAfter(closure.highestCode())) {
-      state.closures.merge(
-          closure.dictionary(),
-          closure,
-          (old, now) ->
-              old.highestCode() > now.highestCode()
-                  ? old
-                  : now.withLostRule(old.lostRule()).withLostErasure(old.erasedMillis()));
+      stop(
+          catalog
+              .state(closure.dictionary())
+              .closure()
+              .map(
+                  old ->
+                      old.highestCode() > closure.highestCode()
+                          ? old
+                          : closure
+                              .withLostRule(old.lostRule())
+                              .withLostErasure(old.erasedMillis()))
+              .orElse(closure));
     }
+  }
+
+  private void stop(Closure closure) {
+    VersionLog log = state.log(closure.dictionary());
+    log.state = log.state.stop(closure);
   }
 
   private void noteLostRule(Command.RuleLost lost) {
     long id = lost.rule().dictionary();
     if (catalog.isNews(lost.rule().toAlteredRule())) {
-      Closure closure = catalog.closure(id).orElse(new Closure(id, lost.evidence(), 0));
-      state.closures.put(id, closure.withLostRule(Optional.of(lost.rule())));
+      Closure closure = catalog.state(id).closure().orElse(new Closure(id, lost.evidence(), 0));
+      stop(closure.withLostRule(Optional.of(lost.rule())));
     }
   }
 
   private void resume(Command.Resume resume) {
     VersionLog log = state.log(resume.dictionary());
-    Closure closure = state.closures.get(resume.dictionary());
-    boolean endsHold = resume.endsHold() && state.holds.containsKey(resume.dictionary());
+    Closure closure = log.state.closure().orElse(null);
+    boolean endsHold = resume.endsHold() && log.state.isHeld();
     if (closure == null
         ? log.lineage().isResumedAfter(resume.after()) && !endsHold
         : resume.unlessStopped() || resume.after() < closure.highestCode()) {
@@ -286,20 +301,22 @@ final class CommandEffects {
       return;
     }
     if (endsHold) {
-      state.holds.remove(resume.dictionary());
-      log.rules.restored = Optional.empty();
+      log.state = log.state.endHold();
     }
     if (resume.rulesElsewhere() > 0) {
       log.rules.outnumber(resume.rulesElsewhere());
     }
-    Optional.ofNullable(state.closures.remove(resume.dictionary()))
+    log.state
+        .closure()
         .flatMap(Closure::lostRule)
         .ifPresent(lost -> log.rules.outnumber(lost.number()));
-    if (resume.oldRule() && log.rules.restored.isPresent() && catalog.isAtLevel(5)) {
+    log.state = log.state.liftStop();
+    if (resume.oldRule() && log.state.isUnresumedRestore() && catalog.isAtLevel(5)) {
       // Its hold stays, but the other rules are given up, so the same word again is no new one.
       log.rules.outnumber(resume.rulesElsewhere());
-      log.rules.restored =
-          Optional.of(StoredAlteredRule.of(catalog.alteredRule(resume.dictionary())));
+      log.state =
+          log.state.withRestoredRule(
+              StoredAlteredRule.of(catalog.alteredRule(resume.dictionary())));
     }
     log.append(resume);
     // Their candidates may have been checked against lost versions (R6).
@@ -350,9 +367,7 @@ final class CommandEffects {
   private void takeRuleToReaders(long id, Command.SetRule.Stamp stamp) {
     VersionLog log = state.log(id);
     Rule rule = log.rules.now().rule();
-    if (state.holds.containsKey(id)
-        && !state.closures.containsKey(id)
-        && !catalog.isRestoring(id)
+    if ((log.state instanceof DictionaryState.Held || log.state instanceof DictionaryState.Restored)
         && !log.rules.at(log.head().version()).rule().readsLike(rule)) {
       Command.Commit empty =
           new Command.Commit(

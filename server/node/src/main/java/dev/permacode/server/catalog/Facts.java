@@ -99,14 +99,13 @@ public final class Facts {
   }
 
   private DictionaryInfo.State stateOf(long dictionary) {
-    if (catalog.isRestoring(dictionary)) {
-      return DictionaryInfo.State.RESTORING;
-    } else if (catalog.closure(dictionary).isPresent()) {
-      return DictionaryInfo.State.STOPPED;
-    }
-    return catalog.hold(dictionary).isPresent()
-        ? DictionaryInfo.State.HELD
-        : DictionaryInfo.State.OPEN;
+    return switch (catalog.state(dictionary)) {
+      case DictionaryState.Open _ -> DictionaryInfo.State.OPEN;
+      case DictionaryState.Held _, DictionaryState.Restored _ -> DictionaryInfo.State.HELD;
+      case DictionaryState.Restoring _ -> DictionaryInfo.State.RESTORING;
+      case DictionaryState.Stopped it ->
+          it.isRestoring() ? DictionaryInfo.State.RESTORING : DictionaryInfo.State.STOPPED;
+    };
   }
 
   /** The newest version, or none while it is empty. A catalog that lost history can't tell. */
@@ -125,8 +124,8 @@ public final class Facts {
               newest,
               log.lineage(),
               log.rules.now(),
-              catalog.closure(dictionary).isPresent(),
-              catalog.hold(dictionary).isPresent());
+              catalog.state(dictionary).isStopped(),
+              catalog.state(dictionary).isHeld());
         });
   }
 
@@ -140,7 +139,7 @@ public final class Facts {
                 log.lineage().through(log.head(version)),
                 log.rules.now(),
                 false,
-                catalog.hold(dictionary).isPresent()));
+                catalog.state(dictionary).isHeld()));
   }
 
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
@@ -229,7 +228,7 @@ public final class Facts {
   }
 
   public Reply.Records records(CatalogRequest.ReadRecords request) {
-    RuleRecord rules = catalog.read(request.dictionary(), log -> log.rules.saved());
+    RuleRecord rules = catalog.read(request.dictionary(), VersionLog::savedRules);
     if (!catalog.knows(request.dictionary(), request.through())) {
       throw request.through().notInThisHistory();
     }

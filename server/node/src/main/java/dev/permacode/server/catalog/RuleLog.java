@@ -31,7 +31,6 @@ final class RuleLog {
   private long surveyed;
   long mostlyKnownLoads;
   private long erasedMillis;
-  Optional<StoredAlteredRule> restored = Optional.empty();
 
   private final BooleanSupplier hasErasures;
 
@@ -118,8 +117,8 @@ final class RuleLog {
    * For format 5's erasures. It rises with each, whatever the clocks do. A held restore's must not
    * pass for its original's.
    */
-  void noteErasure(long millis) {
-    erasedMillis = Math.max(erasedMillis + 1, restored.isPresent() ? 0 : millis);
+  void noteErasure(long millis, boolean isUnresumedRestore) {
+    erasedMillis = Math.max(erasedMillis + 1, isUnresumedRestore ? 0 : millis);
   }
 
   /** Format 4 kept no time for its erasures, so their number stands for one. */
@@ -128,7 +127,7 @@ final class RuleLog {
     spellings = spellings.sealed();
   }
 
-  RuleRecord saved() {
+  RuleRecord saved(Optional<StoredAlteredRule> restored) {
     return new RuleRecord(
         rules.entrySet().stream()
             .map(term -> new RuleRecord.Term(term.getKey(), StoredRule.of(term.getValue())))
@@ -163,7 +162,7 @@ final class RuleLog {
     saved.terms().forEach(term -> put(term.after(), term.rule().toRule()));
     revision = saved.revision();
     number = saved.number();
-    restored = saved.restored();
+
     earlier = saved.earlier();
     erasedMillis = saved.erasedMillis();
     mostlyKnownLoads = saved.mostlyKnownLoads();

@@ -8,8 +8,10 @@ import dev.permacode.records.CatalogSnapshot;
 import dev.permacode.records.Frame;
 import dev.permacode.records.NotedLists;
 import dev.permacode.records.SealedVersions;
+import dev.permacode.records.StoredHead;
 import dev.permacode.records.StoredKind;
 import dev.permacode.records.StoredTopology;
+import dev.permacode.records.UnfinishedRestore;
 import dev.permacode.records.VersionRecord;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -19,6 +21,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 
 /** Saves the catalog and reads it back. Nothing is applied meanwhile, and readers need not wait. */
@@ -106,15 +109,24 @@ final class Snapshots {
         catalog.attempts(),
         catalog.workers(),
         "",
-        List.copyOf(state.closures.values()),
+        state.logs.values().stream().flatMap(log -> log.state.closure().stream()).toList(),
         state.formerClusters,
         state.witness,
         state.topology.layouts().stream()
-            .map(each -> state.log(each.spec().id()).rules.saved())
+            .map(each -> state.log(each.spec().id()).savedRules())
             .toList(),
         state.lastResumeAt,
-        List.copyOf(state.holds.values()),
-        List.copyOf(state.restores.values()),
+        state.logs.values().stream().flatMap(log -> log.state.hold().stream()).toList(),
+        state.logs.entrySet().stream()
+            .flatMap(
+                it ->
+                    it
+                        .getValue()
+                        .state
+                        .restoreTarget()
+                        .map(target -> new UnfinishedRestore(it.getKey(), StoredHead.of(target)))
+                        .stream())
+            .toList(),
         List.copyOf(state.backups.values()),
         state.logs.values().stream().flatMap(log -> log.sealed.saved().stream()).toList(),
         List.copyOf(state.witnessed.values()),
@@ -136,16 +148,13 @@ final class Snapshots {
     state.damaged = false;
     state.topology = saved.topology().toTopology();
     state.lastAttempt = saved.lastAttempt();
-    state.closures.clear();
-    saved.closures().forEach(closure -> state.closures.put(closure.dictionary(), closure));
+
     state.backups.clear();
     saved.backups().forEach(backup -> state.backups.put(backup.dictionary(), backup));
-    state.restores.clear();
-    saved.restores().forEach(restore -> state.restores.put(restore.dictionary(), restore));
+
     state.witnessed.clear();
     saved.witnessed().forEach(it -> state.witnessed.put(it.dictionary(), it));
-    state.holds.clear();
-    saved.holds().forEach(hold -> state.holds.put(hold.dictionary(), hold));
+
     state.formerClusters = saved.formerClusters();
     state.witness = saved.witness();
     state.lastResumeAt = saved.lastResumeAt();
@@ -161,6 +170,7 @@ final class Snapshots {
       if (!saved.rules().isEmpty()) {
         log.rules.restore(saved.rules().get(i));
       }
+      log.state = stateIn(saved, i, layout.spec().id());
       saved.sealed().stream()
           .filter(it -> it.dictionary() == layout.spec().id())
           .forEach(log::restore);
@@ -176,8 +186,19 @@ final class Snapshots {
                 state.notedLists.put(
                     it.origin(), new TreeSet<>(Arrays.stream(it.lists()).boxed().toList())));
     if (!saved.halted().isEmpty()) {
-      state.closeAll(saved.halted());
+      state.stopAll(saved.halted());
     }
+  }
+
+  private static DictionaryState stateIn(CatalogSnapshot saved, int index, long id) {
+    return DictionaryState.of(
+        saved.closures().stream().filter(it -> it.dictionary() == id).findAny(),
+        saved.holds().stream().filter(it -> it.dictionary() == id).findAny(),
+        saved.rules().isEmpty() ? Optional.empty() : saved.rules().get(index).restored(),
+        saved.restores().stream()
+            .filter(it -> it.dictionary() == id)
+            .findAny()
+            .map(it -> it.target().toHead()));
   }
 
   private static void writeFrame(DataOutputStream out, byte[] frame) throws IOException {

@@ -14,6 +14,7 @@ import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
 import dev.permacode.records.Hold;
+import dev.permacode.records.RuleRecord;
 import dev.permacode.records.SealedVersions;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayDeque;
@@ -39,6 +40,7 @@ final class VersionLog {
 
   private static final int SIZES_KEPT = 49;
 
+  DictionaryState state = new DictionaryState.Open();
   final RuleLog rules = new RuleLog(() -> !this.erasures.isEmpty());
   final SealedRecords sealed;
 
@@ -69,6 +71,10 @@ final class VersionLog {
     this.shardDigests = new long[spec.shards()];
     lineage = Lineage.empty(spec);
     sealed = new SealedRecords(spec, archive);
+  }
+
+  RuleRecord savedRules() {
+    return rules.saved(state.restoredRule());
   }
 
   /** For a log that is still empty. */
@@ -185,7 +191,7 @@ final class VersionLog {
       append(VersionRecord.erase(head(), word, ownEra(word.era())));
       // Only format 5 dated its erasures.
       if (word.sparesStrays()) {
-        rules.noteErasure(word.timeMillis());
+        rules.noteErasure(word.timeMillis(), state.isUnresumedRestore());
       }
     }
   }

@@ -106,7 +106,7 @@ public final class ErasureKeeper {
       ErasureFiles.Listing listing =
           look.map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY);
       Duration holds = Lease.LONGEST;
-      if (catalog.restoredRule(dictionary).isPresent()) {
+      if (catalog.state(dictionary).isUnresumedRestore()) {
         // Only the witness tells a standby of its original's erasures.
         holds =
             look.filter(ListWatch.Look::isTheClusters)
@@ -117,7 +117,7 @@ public final class ErasureKeeper {
       if (!holds.isPositive()) {
         whyNot =
             "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
-      } else if (catalog.closure(dictionary).isPresent()
+      } else if (catalog.state(dictionary).isStopped()
           && lacksDated(spec, witness.otherHistories(false), listing)) {
         whyNot =
             "The dictionary has lost an erasure by an earlier release, which wrote no list, so any value may be an erased one. Put the newest folders back, or resume it with --erase-again and repeat the erasure.";
@@ -156,7 +156,7 @@ public final class ErasureKeeper {
     Set<Long> lists = listing.lists(spec.origin());
     synchronized (catalog) {
       lists.addAll(catalog.lackedLists(spec.id()));
-      if (catalog.closure(spec.id()).isPresent()) {
+      if (catalog.state(spec.id()).isStopped()) {
         lists.addAll(lastListsOf(spec, witness.otherHistories(false)));
         lists.addAll(listing.lost(spec.origin()));
       }
@@ -178,7 +178,8 @@ public final class ErasureKeeper {
    * must stay its backup's.
    */
   private boolean mayCommit(long dictionary) {
-    return catalog.closure(dictionary).isEmpty() && catalog.restoredRule(dictionary).isEmpty();
+    return !catalog.state(dictionary).isStopped()
+        && !catalog.state(dictionary).isUnresumedRestore();
   }
 
   /** Returns once it is committed. */
@@ -230,7 +231,7 @@ public final class ErasureKeeper {
   private void refuseUnlessErasable(CatalogRequest.Erase request) {
     long dictionary = request.dictionary();
     requireCurrentCatalog(dictionary);
-    if (catalog.restoredRule(dictionary).isPresent()) {
+    if (catalog.state(dictionary).isUnresumedRestore()) {
       throw new PermacodeException(
           PermacodeException.Kind.HALTED,
           "'%1$s' is a restore that has not been resumed. Erase from its original, and this copy hides the values too. Or first run 'permacode resume %1$s'."
@@ -385,7 +386,7 @@ public final class ErasureKeeper {
 
   private boolean hasWork(DictionarySpec spec, ErasureFiles.Listing listing) {
     synchronized (catalog) {
-      if (!catalog.has(spec.id()) || catalog.isRestoring(spec.id())) {
+      if (!catalog.has(spec.id()) || catalog.state(spec.id()).isRestoring()) {
         return false;
       }
       Set<Long> lacked = lacked(spec, listing);
@@ -434,7 +435,7 @@ public final class ErasureKeeper {
     synchronized (catalog) {
       return catalog.topology().layouts().stream()
           .map(Layout::spec)
-          .filter(it -> !catalog.isRestoring(it.id()) && !isListed(it, listing))
+          .filter(it -> !catalog.state(it.id()).isRestoring() && !isListed(it, listing))
           .map(DictionarySpec::name)
           .toList();
     }

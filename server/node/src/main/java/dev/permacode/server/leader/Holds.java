@@ -27,7 +27,7 @@ final class Holds {
     Catalog catalog = office.catalog;
     office.barrier();
     catalog.refuseIfClosed(dictionary);
-    String reason = catalog.hold(dictionary).map(Hold::reason).orElse(IMPORTED);
+    String reason = catalog.state(dictionary).hold().map(Hold::reason).orElse(IMPORTED);
     office.proposeChange(
         new Command.HoldLoads(new Hold(dictionary, reason, Optional.of(Hold.Plan.of(plan)))));
     if (!catalog.head(dictionary).equals(plan.parent())
@@ -49,9 +49,13 @@ final class Holds {
 
   /** Whether a restore has its original's hold besides its own. */
   static boolean isInherited(Catalog catalog, long dictionary, Incarnations elsewhere) {
-    return catalog.restoredRule(dictionary).isPresent()
+    return catalog.state(dictionary).isUnresumedRestore()
         && (elsewhere.isMovingIn()
-            || catalog.hold(dictionary).filter(it -> it.reason().equals(IMPORTED)).isPresent());
+            || catalog
+                .state(dictionary)
+                .hold()
+                .filter(it -> it.reason().equals(IMPORTED))
+                .isPresent());
   }
 
   /** A refusal is final, so it must not come from a leader that has been replaced. */
@@ -72,7 +76,7 @@ final class Holds {
         "Loads into '%1$s' are held. %2$s Once it has every code that is in use, run 'permacode resume %1$s'."
             .formatted(
                 nameOf(catalog, dictionary),
-                catalog.hold(dictionary).map(Hold::reason).orElse("")));
+                catalog.state(dictionary).hold().map(Hold::reason).orElse("")));
   }
 
   private static String nameOf(Catalog catalog, long dictionary) {

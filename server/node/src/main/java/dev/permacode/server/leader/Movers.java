@@ -82,7 +82,7 @@ final class Movers {
   }
 
   private boolean mayMove(long dictionary) {
-    return office.isHeld() && office.catalog.closure(dictionary).isEmpty();
+    return office.isHeld() && !office.catalog.state(dictionary).isStopped();
   }
 
   private boolean step(long dictionary, boolean wereRescuing) {

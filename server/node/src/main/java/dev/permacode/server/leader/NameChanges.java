@@ -54,7 +54,7 @@ final class NameChanges {
     long id = request.dictionary();
     office.barrier();
     // Nobody has used an unfinished restore, and it can't take the word on a missing witness.
-    boolean isUnused = catalog.isRestoring(id);
+    boolean isUnused = catalog.state(id).isRestoring();
     if (!isUnused || !witness.checkIfMissing()) {
       awaitCurrentCatalog();
     }

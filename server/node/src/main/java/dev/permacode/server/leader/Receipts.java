@@ -45,7 +45,8 @@ final class Receipts {
   }
 
   LoadState onceNoted(long dictionary, LoadState state) {
-    if (state instanceof LoadState.Committed load && office.catalog.closure(dictionary).isEmpty()) {
+    if (state instanceof LoadState.Committed load
+        && !office.catalog.state(dictionary).isStopped()) {
       while (noted.getOrDefault(dictionary, 0L) < load.version().version()) {
         if (!office.scheduler.join(round(dictionary))) {
           throw PermacodeException.unavailable(

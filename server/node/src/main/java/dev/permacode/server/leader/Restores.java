@@ -49,8 +49,8 @@ final class Restores {
             .map(Layout::spec)
             .filter(it -> it.isRestored() && it.origin() == request.spec().origin())
             .map(DictionarySpec::id)
-            .filter(id -> catalog.restoredRule(id).isPresent());
-    Optional<Head> target = earlier.flatMap(catalog::restoreTarget);
+            .filter(id -> catalog.state(id).isUnresumedRestore());
+    Optional<Head> target = earlier.flatMap(id -> catalog.state(id).restoreTarget());
     if (target.isPresent() && target.get().version() != request.target().version()) {
       throw new PermacodeException(
           Kind.EXISTS,
@@ -92,15 +92,15 @@ final class Restores {
           new Command.AddVersions(
               id, request.versions().stream().map(frame -> read(frame, layout.spec())).toList()));
       pulses.hurry();
-    } else if (catalog.restoreTarget(id).stream().allMatch(catalog.head(id)::equals)) {
+    } else if (catalog.state(id).restoreTarget().stream().allMatch(catalog.head(id)::equals)) {
       // Even if an earlier try has finished, since its strings may have been lost.
       List<String> behind = nodesBehind(layout, catalog.head(id));
-      if (behind.isEmpty() && catalog.isRestoring(id)) {
+      if (behind.isEmpty() && catalog.state(id).isRestoring()) {
         Holds.takeOverFromBackup(office, id);
         office.proposeChange(new Command.FinishRestore(id, layout.epoch()));
         pulses.hurry();
       }
-      boolean isWhole = behind.isEmpty() && !catalog.isRestoring(id);
+      boolean isWhole = behind.isEmpty() && !catalog.state(id).isRestoring();
       waitingFor =
           isWhole
               ? ""

@@ -17,6 +17,7 @@ import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredPosition;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.DictionaryState;
 import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -46,8 +47,8 @@ final class Resumptions {
   boolean isWordOnALoss(long dictionary, CatalogRequest.Resume request) {
     return !request.onlyHeld()
         && (request.nothingLost()
-            || catalog.closure(dictionary).isPresent()
-            || (catalog.hold(dictionary).isEmpty()
+            || catalog.state(dictionary).isStopped()
+            || (!catalog.state(dictionary).isHeld()
                 && !catalog.lineage(dictionary).isResumedAfter(request.after())));
   }
 
@@ -69,35 +70,32 @@ final class Resumptions {
       pulses.sightings.refuseIfChangesAreLost();
     }
     long dictionary = layout.spec().id();
-    Optional<Closure> closure = catalog.closure(dictionary);
+    DictionaryState state = catalog.state(dictionary);
+    Optional<Closure> closure = state.closure();
     Lineage before = catalog.lineage(dictionary);
     long after = request.after(before.head());
     List<AlteredRule> lostRules = lostRules(dictionary, elsewhere, witnessed);
-    // The repeat of a word that has lifted a stop finds none.
-    boolean isNewWord = request.onlyHeld() || !before.isResumedAfter(after) || !lostRules.isEmpty();
-    boolean isWordOnHold =
-        catalog.hold(dictionary).isPresent()
-            && closure.isEmpty()
-            && !witnessIsMissing
-            && !request.nothingLost()
-            && isNewWord;
-    // Retiring the codes that a backup lacks doesn't say that the old system has stopped.
-    boolean onlyRetires =
-        !request.onlyHeld()
-            && !before.isResumedAfter(after)
-            && Holds.isInherited(catalog, dictionary, elsewhere);
-    boolean endsHold = isWordOnHold && !onlyRetires;
-    if (request.onlyHeld() && (closure.isPresent() || !endsHold)) {
+    ResumeMeaning meaning =
+        ResumeMeaning.of(
+            request,
+            state,
+            witnessIsMissing,
+            before.isResumedAfter(after),
+            !lostRules.isEmpty(),
+            Holds.isInherited(catalog, dictionary, elsewhere));
+    boolean endsHold = meaning == ResumeMeaning.ENDS_HOLD;
+    if (meaning == ResumeMeaning.NO_HOLD_TO_END) {
       catalog.refuseIfClosed(dictionary);
       return Reply.Resumed.as(newest(layout.spec(), before.head()));
     }
-    if (witnessIsMissing || closure.isPresent() || endsHold || !before.isResumedAfter(after)) {
+    if (meaning != ResumeMeaning.REPEAT) {
       long highest =
           Math.max(
               closure.map(Closure::highestCode).orElse(0L),
               pulses.sightings.highestLostCode(dictionary));
       // A restore that stays held may yet import their codes. The end of its hold answers for them.
-      boolean staysAFreshRestore = !isWordOnHold && catalog.restoredRule(dictionary).isPresent();
+      boolean staysAFreshRestore =
+          meaning == ResumeMeaning.GIVES_UP_LOSS && state.isUnresumedRestore();
       LostHistory.requireAbove(
           Math.max(highest, staysAFreshRestore ? 0 : elsewhere.highestCode()),
           request.name(),
@@ -145,7 +143,7 @@ final class Resumptions {
       pulses.hurry();
       awaitNodes(dictionary);
     }
-    if (catalog.closure(dictionary).isPresent()) {
+    if (catalog.state(dictionary).isStopped()) {
       throw PermacodeException.unavailable("A node has just told of more that is lost.");
     }
     List<Lineage.Resumption> all = catalog.lineage(dictionary).resumptions();
@@ -159,7 +157,8 @@ final class Resumptions {
     AlteredRule first = catalog.restoredRule(dictionary).orElse(present);
     Map<String, AlteredRule> lost = new LinkedHashMap<>();
     catalog
-        .closure(dictionary)
+        .state(dictionary)
+        .closure()
         .flatMap(Closure::lostRule)
         .ifPresent(it -> lost.put(it.options(), it.toAlteredRule()));
     witnessed.stream()

@@ -90,7 +90,7 @@ final class Seats {
         && office.consensus.absentVoters().isEmpty()
         && pulses.hasEvidence()
         && office.catalog.topology().layouts().stream()
-            .allMatch(it -> office.catalog.closure(it.spec().id()).isEmpty());
+            .allMatch(it -> !office.catalog.state(it.spec().id()).isStopped());
   }
 
   private boolean isSound(Member member) {

@@ -88,7 +88,7 @@ final class Sightings {
     boolean isNews;
     synchronized (catalog) {
       isNews =
-          catalog.closure(id).isPresent()
+          catalog.state(id).isStopped()
               && !catalog.erasureLists(id).contains(seen.list())
               && !catalog.lackedLists(id).contains(seen.list());
     }
@@ -134,7 +134,8 @@ final class Sightings {
     return catalog.has(version.dictionary())
         && !isAbandoned(version)
         && catalog
-            .closure(version.dictionary())
+            .state(version.dictionary())
+            .closure()
             .filter(closure -> closure.highestCode() >= version.head().size())
             .isEmpty();
   }
@@ -145,7 +146,7 @@ final class Sightings {
    */
   private boolean followsTheLastResume(Sighting lost) {
     long id = lost.dictionary();
-    if (!isAbandoned(lost) || catalog.closure(id).isPresent() || lost.head().era() == office.era) {
+    if (!isAbandoned(lost) || catalog.state(id).isStopped() || lost.head().era() == office.era) {
       return false;
     }
     Lineage own = catalog.lineage(id);
@@ -175,7 +176,7 @@ final class Sightings {
         .distinct()
         .filter(this::isAbandoned)
         // A catalog that is stopped may be put aside, along with the word that gave them up.
-        .filter(version -> catalog.closure(version.dictionary()).isEmpty())
+        .filter(version -> !catalog.state(version.dictionary()).isStopped())
         .toList();
   }
 

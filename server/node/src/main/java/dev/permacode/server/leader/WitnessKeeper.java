@@ -241,7 +241,7 @@ final class WitnessKeeper {
   }
 
   private boolean isStopped(long dictionary) {
-    return catalog.closure(dictionary).isPresent();
+    return catalog.state(dictionary).isStopped();
   }
 
   private boolean has(long dictionary, long version) {
@@ -365,7 +365,7 @@ final class WitnessKeeper {
   Incarnations incarnationsBesides(DictionarySpec spec) {
 
     Incarnations all = Incarnations.besides(spec, round.carried(), catalog.topology().dropped());
-    if (catalog.restoredRule(spec.id()).isPresent()) {
+    if (catalog.state(spec.id()).isUnresumedRestore()) {
       WitnessFiles files = witness.files();
       long own = office.consensus.identity();
       for (WitnessFiles.Contents each : files.ofStrangers(own, witness.originOf(catalog))) {

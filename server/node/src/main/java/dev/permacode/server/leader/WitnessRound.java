@@ -160,7 +160,7 @@ final class WitnessRound {
   private boolean isNews(Rivals rivals, WitnessFiles files) {
     return rivals.flagIn(files)
         || !forks.keySet().containsAll(rivals.forks().keySet())
-        || rivals.newStops().stream().anyMatch(it -> catalog.closure(it.dictionary()).isEmpty());
+        || rivals.newStops().stream().anyMatch(it -> !catalog.state(it.dictionary()).isStopped());
   }
 
   private WitnessEntry entryAfter(SetApart before, List<Reached> lost, Rivals rivals) {
@@ -226,7 +226,7 @@ final class WitnessRound {
       office.barrier();
     }
     for (Closure stop : rivals.newStops()) {
-      if (catalog.closure(stop.dictionary()).isEmpty()) {
+      if (!catalog.state(stop.dictionary()).isStopped()) {
         LOG.log(Level.ERROR, stop.evidence());
       }
       office.propose(new Command.Close(List.of(stop)));
@@ -281,7 +281,7 @@ final class WitnessRound {
       boolean lacksIt =
           heir == lost.dictionary()
               ? standing.lacksHold(lost)
-              : lost.isMovingIn() && standing.claimsName(lost) && catalog.hold(heir).isEmpty();
+              : lost.isMovingIn() && standing.claimsName(lost) && !catalog.state(heir).isHeld();
       if (lacksIt) {
         office.propose(new Command.HoldLoads(new Hold(heir, Holds.IMPORTED)));
       }
@@ -306,14 +306,14 @@ final class WitnessRound {
 
   /** So that nothing more is committed, and the newest folders can still be put back. */
   private void stopAll(Reached lost) {
-    if (catalog.isAnyOpen() && catalog.closure(lost.dictionary()).isEmpty()) {
+    if (catalog.isAnyOpen() && !catalog.state(lost.dictionary()).isStopped()) {
       LOG.log(Level.ERROR, evidenceOf(lost));
       office.propose(new Command.Halt(evidenceOf(lost)));
     }
   }
 
   private void stopAll(long dictionary, Fork fork) {
-    if (catalog.closure(dictionary).isEmpty()) {
+    if (!catalog.state(dictionary).isStopped()) {
       office.propose(new Command.Halt(fork.advice()));
     }
   }
@@ -324,7 +324,7 @@ final class WitnessRound {
       if (lost.head().version() > 0
           && !catalog.knows(heir, lost.head().toHead())
           && !catalog.lineage(heir).isResumedAfter(size)
-          && catalog.closure(heir).filter(it -> it.highestCode() >= size).isEmpty()) {
+          && catalog.state(heir).closure().filter(it -> it.highestCode() >= size).isEmpty()) {
         String evidence =
             evidenceOf(lost)
                 + (heir == lost.dictionary()
@@ -337,7 +337,7 @@ final class WitnessRound {
 
   private void stopOutrunRelatives(Reached seen) {
     for (long relative : standing.relativesOutrunBy(seen)) {
-      if (catalog.closure(relative).isEmpty()) {
+      if (!catalog.state(relative).isStopped()) {
         Closure stop = new Closure(relative, evidenceOf(seen), seen.head().size());
         LOG.log(Level.ERROR, stop.evidence());
         office.propose(new Command.Close(List.of(stop)));

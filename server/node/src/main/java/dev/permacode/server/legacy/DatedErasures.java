@@ -36,7 +36,10 @@ public final class DatedErasures {
     catalog.topology().dropped().stream()
         .filter(it -> it.origin() == spec.origin())
         .forEach(it -> all.add(new Dated(it.dictionary(), it.rule().erasedMillis())));
-    catalog.closure(spec.id()).ifPresent(it -> all.add(new Dated(spec.id(), it.erasedMillis())));
+    catalog
+        .state(spec.id())
+        .closure()
+        .ifPresent(it -> all.add(new Dated(spec.id(), it.erasedMillis())));
     return all.stream()
         .filter(it -> !marks.contains(markOf(it.dictionary(), it.millis())))
         .mapToLong(Dated::millis)

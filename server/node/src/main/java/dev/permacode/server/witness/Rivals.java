@@ -94,7 +94,7 @@ public final class Rivals {
     synchronized (catalog) {
       return catalog.topology().layouts().stream()
           .map(Layout::spec)
-          .filter(it -> catalog.restoredRule(it.id()).isEmpty())
+          .filter(it -> !catalog.state(it.id()).isUnresumedRestore())
           .collect(Collectors.toMap(DictionarySpec::origin, it -> it));
     }
   }
@@ -128,7 +128,8 @@ public final class Rivals {
         .filter(
             stop ->
                 catalog
-                    .closure(stop.dictionary())
+                    .state(stop.dictionary())
+                    .closure()
                     .filter(it -> it.highestCode() >= stop.highestCode())
                     .isEmpty())
         .toList();

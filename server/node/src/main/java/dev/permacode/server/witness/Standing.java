@@ -64,8 +64,8 @@ public final class Standing {
         layout.spec().origin(),
         layout.spec().formerNames().size(),
         false,
-        catalog.hold(id).isPresent(),
-        catalog.restoredRule(id).isPresent(),
+        catalog.state(id).isHeld(),
+        catalog.state(id).isUnresumedRestore(),
         catalog.lastErasure(id),
         catalog.alteredRule(id).erasedMillis(),
         0,
@@ -216,7 +216,7 @@ public final class Standing {
   public boolean reach(Map<Long, Reached> records, List<Reached> wanted) {
     return wanted.stream()
         .filter(each -> catalog.has(each.dictionary()))
-        .filter(each -> catalog.closure(each.dictionary()).isEmpty())
+        .filter(each -> !catalog.state(each.dictionary()).isStopped())
         .allMatch(
             each -> {
               Reached record = records.get(each.dictionary());
@@ -334,7 +334,7 @@ public final class Standing {
       return catalog.topology().layouts().stream()
           .filter(it -> it.spec().origin() == seen.origin())
           .mapToLong(it -> it.spec().id())
-          .filter(it -> catalog.restoredRule(it).isEmpty())
+          .filter(it -> !catalog.state(it).isUnresumedRestore())
           .filter(it -> !catalog.lineage(it).accountsFor(seen.head().toHead()))
           .toArray();
     }
@@ -365,7 +365,7 @@ public final class Standing {
   /** The same for its hold, unless a resume has ended that, or given its history up. */
   public boolean lacksHold(Reached seen) {
     long id = seen.dictionary();
-    if (!seen.isHeld() || catalog.hold(id).isPresent()) {
+    if (!seen.isHeld() || catalog.state(id).isHeld()) {
       return false;
     }
     return isPartOf(seen, id)

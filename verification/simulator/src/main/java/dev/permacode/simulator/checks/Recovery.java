@@ -60,7 +60,7 @@ public final class Recovery extends Check {
   private boolean tellsOfARestore(Reply.Failure refusal) {
     return cluster.truth.catalog().topology().layouts().stream()
         .map(Layout::spec)
-        .filter(spec -> cluster.truth.catalog().isRestoring(spec.id()))
+        .filter(spec -> cluster.truth.catalog().state(spec.id()).isRestoring())
         .anyMatch(spec -> refusal.message().equals(LostHistory.unfinishedRestore(spec.name())));
   }
 

@@ -155,7 +155,7 @@ public final class Truth implements Observer {
 
   private Stream<String> held() {
     return ledgers().stream()
-        .filter(each -> catalog.hold(layout(each).spec().id()).isPresent())
+        .filter(each -> catalog.state(layout(each).spec().id()).isHeld())
         .map(each -> each.dictionary);
   }
 

@@ -66,7 +66,7 @@ public final class Import implements AutoCloseable {
     this.lookups = lookups;
     this.base = base;
     this.reading = reading;
-    this.snapshot = new Snapshot(shardMap, lookups, base.lineage(), base.state(), reading);
+    this.snapshot = new Snapshot(shardMap, lookups, base.lineage(), base.values(), reading);
     this.intake = snapshot.newIntake(true);
     this.workspace = new Workspace(shardMap);
     this.byValue = new ByValue(workspace, lookups, base.lineage(), faults);
@@ -198,8 +198,8 @@ public final class Import implements AutoCloseable {
       // The leader judges too, but only once loads are held.
       Spellings held =
           (intake.needsSpellings() ? snapshot.survey() : Optional.<CatalogRequest.Survey>empty())
-              .map(survey -> base.state().withSurvey(survey.spellings(), snapshot.count()))
-              .orElse(base.state())
+              .map(survey -> base.values().withSurvey(survey.spellings(), snapshot.count()))
+              .orElse(base.values())
               .spellingsToJudge();
       Optional<String> refusal =
           new Ruling(shardMap.spec.name(), base.values().rule(), held, tally(), pairs.plan.count())

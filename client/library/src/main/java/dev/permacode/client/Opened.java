@@ -71,7 +71,7 @@ final class Opened {
   Snapshot latest() {
     Reply.Versions now = newest(false);
     return new Snapshot(
-        shardMap, lookups, now.lineage(), now.state().withRule(ruleToRead(now)), Reading.EXACT);
+        shardMap, lookups, now.lineage(), now.values().withRule(ruleToRead(now)), Reading.EXACT);
   }
 
   /** Today's, unless an alter has yet to commit its version: one version has one reading. */
@@ -92,7 +92,7 @@ final class Opened {
   }
 
   Snapshot snapshot(Reply.Versions answer) {
-    return new Snapshot(shardMap, lookups, answer.lineage(), answer.state(), Reading.EXACT);
+    return new Snapshot(shardMap, lookups, answer.lineage(), answer.values(), Reading.EXACT);
   }
 
   Reply.Versions newest(boolean evenIfStopped) {

@@ -463,7 +463,7 @@ public final class Snapshot {
     if (!now.lineage().contains(head)) {
       throw head.notInThisHistory();
     }
-    return new Snapshot(shardMap, lookups, now.lineage(), now.state(), Reading.EXACT)
+    return new Snapshot(shardMap, lookups, now.lineage(), now.values(), Reading.EXACT)
         .eraseAsNewest(distinct, LongStream.of(absent).sorted().distinct().toArray());
   }
 

@@ -57,10 +57,6 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     return new Spellings(all.stream().filter(each -> !each.quotesAValue()).toList());
   }
 
-  public boolean hasSealed() {
-    return all.stream().anyMatch(Spelling::isSealed);
-  }
-
   /** With no readable part of any value. */
   public Spellings sealed() {
     return new Spellings(all.stream().map(Spelling::sealed).toList());

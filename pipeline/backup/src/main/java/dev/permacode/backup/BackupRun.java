@@ -11,7 +11,6 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.values.Spellings;
-import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.Frame;
@@ -129,8 +128,7 @@ public final class BackupRun {
     do {
       page =
           context.ask(
-              new CatalogRequest.ReadRecords(
-                  spec.id(), version + versions.size() + 1, head, FormatLevel.newest()));
+              new CatalogRequest.ReadRecords(spec.id(), version + versions.size() + 1, head));
       page.versions()
           .forEach(it -> versions.add(Frame.decode(VersionRecord.class, it, "A version")));
     } while (version + versions.size() < head.version());

@@ -6,6 +6,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.legacy.Format1;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 

@@ -49,26 +49,6 @@ public record RuleRecord(
         terms, revision, spellings, surveyed, number, mostlyKnownLoads, value, restored, earlier);
   }
 
-  /** For a backup by a release that reads no later one. A restore then counts its erasures. */
-  public RuleRecord inFormatFour() {
-    List<Term> unlocked =
-        terms.stream()
-            .map(
-                it ->
-                    new Term(it.after, StoredRule.of(it.rule.toRule().withLockedStrays(List.of()))))
-            .toList();
-    return new RuleRecord(
-        unlocked,
-        revision,
-        spellings,
-        surveyed,
-        number,
-        mostlyKnownLoads,
-        0,
-        restored,
-        new long[0]);
-  }
-
   /** A rule, and the version after which it came into force. */
   public record Term(@Tag(1) long after, @Tag(2) StoredRule rule) {}
 

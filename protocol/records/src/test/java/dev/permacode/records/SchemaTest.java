@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.Tag;
+import dev.permacode.records.legacy.Format1;
 import dev.permacode.testkit.Schema;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,8 +87,7 @@ class SchemaTest {
         STORED.types().stream().map(type -> type.getSimpleName() + ".java").toList();
     try (Stream<Path> files = Files.list(Path.of("src/main/java/dev/permacode/records"))) {
       assertThat(files.map(file -> file.getFileName().toString()))
-          .filteredOn(
-              name -> !name.startsWith("Format1") && !name.matches("(Frame|package-info).java"))
+          .filteredOn(name -> !name.matches("legacy|(Frame|package-info).java"))
           .isSubsetOf(checked);
     }
   }

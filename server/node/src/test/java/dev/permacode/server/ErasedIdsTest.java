@@ -18,9 +18,6 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.core.wire.Codec;
-import dev.permacode.records.Frame;
-import dev.permacode.records.RuleRecord;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -134,7 +131,7 @@ class ErasedIdsTest {
     // 0.5.0 reported both strings as scanned, with only the spelling of the one that was left.
     Dictionary plain = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "54321", "12345");
     erase(plain.latest(), "54321");
-    Spellings reported = newest(plain).state().spellings();
+    Spellings reported = newest(plain).values().spellings();
     Dictionary ids = holding(Rule.DEFAULT.withKind(ValueKind.BYTES), "00042", "12345");
     Codes code = ids.latest().encode(of("00042"));
     Head before = newest(ids).lineage().head();
@@ -147,32 +144,6 @@ class ErasedIdsTest {
     assertThatThrownBy(() -> ids.load(asInteger, of("00042"))).hasMessageContaining("--exact");
     assertThatThrownBy(() -> ids.latest().reading(asInteger.reading()))
         .hasMessageContaining("--exact");
-  }
-
-  @Test
-  void aBackupOfTheEarlierReleaseCanReadTheRulesAfterAnErasure() {
-    Dictionary ids = holding(Rule.DEFAULT, "42", "7");
-    assertThat(formatOfRulesForBackup(ids)).isLessThanOrEqualTo(4);
-    erase(ids.latest(), "42");
-
-    assertThat(formatOfRulesForBackup(ids)).isLessThanOrEqualTo(4);
-  }
-
-  @Test
-  void aBackupOfTheEarlierReleaseCanReadTheRulesAfterAnAlterThatFoundAStray() {
-    Dictionary ids = holding(Rule.DEFAULT, "+42", "7", "8");
-
-    ids.alter(ValueKind.INTEGER);
-    assertThat(newest(ids).values().rule().lockedStrays()).isNotEmpty();
-
-    assertThat(formatOfRulesForBackup(ids)).isLessThanOrEqualTo(4);
-  }
-
-  /** Asks as 0.5.0 does, which reads formats up to 4. */
-  private int formatOfRulesForBackup(Dictionary ids) {
-    Head head = newest(ids).lineage().head();
-    Reply.Records sent = client.context().ask(new CatalogRequest.ReadRecords(ids.id(), 1, head));
-    return Codec.levelOf(RuleRecord.class, Frame.decode(RuleRecord.class, sent.rules(), "A rule"));
   }
 
   @Test
@@ -200,7 +171,7 @@ class ErasedIdsTest {
             client
                 .context()
                 .ask(new CatalogRequest.Latest(ids.id(), false, 0, ""))
-                .state()
+                .values()
                 .spellings()
                 .all())
         .isNotEmpty()
@@ -240,13 +211,5 @@ class ErasedIdsTest {
 
     assertThatThrownBy(() -> client.context().ask(late)).hasMessageContaining("Nothing was erased");
     assertThat(ids.latest().decode(code).text(0)).isEqualTo("+42");
-  }
-
-  @Test
-  void aReaderThatKnowsNoSealedSpellingsIsLeftToSurvey() {
-    Dictionary ids = holding(Rule.DEFAULT, "user_17");
-    Reply.Versions told = client.context().ask(new CatalogRequest.Latest(ids.id(), false, 0, ""));
-    assertThat(told.values().spellings().scanned()).isZero();
-    assertThat(told.state().spellings().scanned()).isOne();
   }
 }

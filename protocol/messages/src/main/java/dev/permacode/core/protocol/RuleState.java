@@ -25,10 +25,6 @@ public record RuleState(
     return new RuleState(value, revision, spellings, surveyed, hasErasures);
   }
 
-  RuleState withSpellings(Spellings value) {
-    return new RuleState(rule, revision, value, surveyed, hasErasures);
-  }
-
   /** With the spellings of its first {@code strings} strings. */
   public RuleState withSurvey(Spellings found, long strings) {
     return new RuleState(rule, revision, found, strings, hasErasures);

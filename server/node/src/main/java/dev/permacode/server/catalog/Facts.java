@@ -242,7 +242,7 @@ public final class Facts {
       frames.add(Frame.encode(VersionRecord.class, record));
       bytes += record.weight();
     }
-    return new Reply.Records((request.format() < 5 ? rules.inFormatFour() : rules).frame(), frames);
+    return new Reply.Records(rules.frame(), frames);
   }
 
   private static boolean hasRoom(List<?> versions, int bytes) {

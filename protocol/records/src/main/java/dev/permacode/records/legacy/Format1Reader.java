@@ -1,4 +1,4 @@
-package dev.permacode.records;
+package dev.permacode.records.legacy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,9 +1,15 @@
-package dev.permacode.records;
+package dev.permacode.records.legacy;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.Tag;
+import dev.permacode.records.CatalogSnapshot;
+import dev.permacode.records.Command;
+import dev.permacode.records.NodeIdentity;
+import dev.permacode.records.PackDirectory;
+import dev.permacode.records.SeenVersionsRecord;
+import dev.permacode.records.VersionRecord;
 import java.util.List;
 import java.util.Map;
 
@@ -15,9 +21,9 @@ import java.util.Map;
  * been added since simply reads as zero.
  */
 @SuppressWarnings("UnusedVariable") // The components are read by reflection.
-final class Format1 {
+public final class Format1 {
   /** For each of today's records, the one that stood in its place. */
-  static final Map<Class<?>, Class<?>> PREDECESSORS =
+  public static final Map<Class<?>, Class<?>> PREDECESSORS =
       Map.of(
           NodeIdentity.class, Identity.class,
           SeenVersionsRecord.class, SeenVersions.class,
@@ -29,7 +35,7 @@ final class Format1 {
   private Format1() {}
 
   /** Reads the first {@code end} bytes as the predecessor of the type. */
-  static <T> T read(Class<T> type, byte[] bytes, int end) {
+  public static <T> T read(Class<T> type, byte[] bytes, int end) {
     Class<?> predecessor = PREDECESSORS.get(type);
     if (predecessor == null) {
       throw PermacodeException.damaged("Format 1 has no " + type.getSimpleName() + ".");

@@ -231,11 +231,13 @@ public final class ErasureKeeper {
   private void refuseUnlessErasable(CatalogRequest.Erase request) {
     long dictionary = request.dictionary();
     requireCurrentCatalog(dictionary);
+    // It throws for one that has been dropped, which no version is in either.
+    String name = specOf(dictionary).name();
     if (catalog.state(dictionary).isUnresumedRestore()) {
       throw new PermacodeException(
           PermacodeException.Kind.HALTED,
           "'%1$s' is a restore that has not been resumed. Erase from its original, and this copy hides the values too. Or first run 'permacode resume %1$s'."
-              .formatted(specOf(dictionary).name()));
+              .formatted(name));
     } else if (!catalog.knows(dictionary, request.at())) {
       throw request.at().notInThisHistory();
     }

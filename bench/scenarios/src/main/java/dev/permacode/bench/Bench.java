@@ -1,6 +1,8 @@
 package dev.permacode.bench;
 
 import dev.permacode.bench.data.Share;
+import dev.permacode.bench.dense.DenseMachines;
+import dev.permacode.bench.dense.DenseShard;
 import dev.permacode.bench.scenario.BackupAndRestore;
 import dev.permacode.bench.scenario.Cold;
 import dev.permacode.bench.scenario.Columns;
@@ -65,6 +67,8 @@ import picocli.CommandLine.ScopeType;
       Cold.class,
       Spark.class,
       Scale.class,
+      DenseShard.class,
+      DenseMachines.class,
       Generate.class,
       Check.class,
       Read.class,

@@ -119,6 +119,13 @@ class BenchTest {
   }
 
   @Test
+  void aDenseShardIsForgedAndLosesItsIndex() {
+    JsonNode dense = passes("dense-shard --scale 0.002 --versions 100 --rows lost");
+    assertThat(dense.at("/rows/largest index file lost/loaded_s").asDouble()).isPositive();
+    assertThat(dense.get("summary").asString()).startsWith("19600 strings");
+  }
+
+  @Test
   void leavesOtherPeoplesFilesAlone() throws IOException {
     Path notes = Files.writeString(folder.resolve("notes.txt"), "mine");
     assertThat(run("hourly --scale 0.0005")).isEqualTo(1);

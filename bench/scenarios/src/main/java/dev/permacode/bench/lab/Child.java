@@ -10,13 +10,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Runs the commands that the benchmark starts, and knows which are still running. */
-final class Child {
+public final class Child {
   private static final Set<Process> RUNNING = ConcurrentHashMap.newKeySet();
 
   private Child() {}
 
   /** Returns the command's standard output, and fails unless its exit status is 0. */
-  static String run(List<String> command) throws IOException {
+  public static String run(List<String> command) throws IOException {
     // Files, not pipes: the nodes that a command leaves behind would hold a pipe open.
     Path out = Files.createTempFile("bench", ".out");
     Path err = Files.createTempFile("bench", ".err");

@@ -213,12 +213,8 @@ public record Cluster(
         .orElseThrow(() -> new BenchException("Node " + node + " is not running."));
   }
 
-  /** The bytes of a node's objects, after a full collection. */
   public long liveHeapBytes(int node) throws IOException {
-    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    String histogram =
-        Child.run(List.of(jcmd, Long.toString(node(node).pid()), "GC.class_histogram")).strip();
-    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+    return Proc.liveHeapBytes(node(node));
   }
 
   public long residentBytes(int node) throws IOException {
@@ -337,7 +333,7 @@ public record Cluster(
     return tails.toString();
   }
 
-  static int freePorts(int size) throws IOException {
+  public static int freePorts(int size) throws IOException {
     for (int attempt = 0; attempt < 100; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT - size);
       try {

@@ -267,7 +267,6 @@ public final class Lab implements Closeable {
     int size = Math.toIntExact(ledger.size());
     try (Permacode client = cluster.connect()) {
       ForgedHistory history = new ForgedHistory(client, DICTIONARY, traffic, size, versions);
-      client.drop(DICTIONARY);
       history.restore();
       ledger.clear();
       Ledger.Version all = ledger.nextVersion(size, size);

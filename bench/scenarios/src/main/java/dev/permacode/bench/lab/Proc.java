@@ -30,7 +30,7 @@ public final class Proc {
   }
 
   /** 0 once the process has ended. */
-  static double coreSeconds(ProcessHandle process) {
+  public static double coreSeconds(ProcessHandle process) {
     return process.info().totalCpuDuration().map(time -> time.toNanos() / 1e9).orElse(0.0);
   }
 
@@ -51,6 +51,14 @@ public final class Proc {
     } catch (IOException ended) {
       return "";
     }
+  }
+
+  /** The bytes of a JVM's objects, after a full collection. */
+  public static long liveHeapBytes(ProcessHandle process) throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String histogram =
+        Child.run(List.of(jcmd, Long.toString(process.pid()), "GC.class_histogram")).strip();
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   static long threads(ProcessHandle process) {

@@ -1,0 +1,198 @@
+package dev.permacode.bench.dense;
+
+import dev.permacode.bench.lab.Figures;
+import dev.permacode.bench.lab.Meter;
+import dev.permacode.bench.lab.Proc;
+import dev.permacode.bench.lab.Report;
+import dev.permacode.client.LoadResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.apache.commons.io.FileUtils;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** One of 256 shards, alone on a node that has its share of a dense machine's cache. */
+@Command(
+    name = "dense-shard",
+    description =
+        "One shard after a year: its hours with little cache, restarts, and a lost index.")
+public final class DenseShard implements Callable<Integer> {
+  private static final int NEW = 98_000;
+  private static final int RETURNING = 78_000;
+  private static final int KEYS_IN_A_CALL = 1000;
+
+  /** A shard's share of the cache on six machines. */
+  private static final int USUAL_MIB = 1340;
+
+  private static final int SMALL_MIB = 323;
+
+  /** This has no room for filters, so the node searches as a stand-in does. */
+  private static final int COLD_MIB = 96;
+
+  private static final int LEAST_MIB = 4;
+
+  /** A shard's share of a disk of 300,000 reads and 3 GB a second, on six machines. */
+  private static final DiskCap.Rates DISK = new DiskCap.Rates(7000, 70_000_000);
+
+  /** What this benchmark's floor charges for a direct read of one page. */
+  private static final double CORE_SECONDS_PER_READ = 14e-6;
+
+  private static final int BYTES_PER_READ = 4096;
+
+  /** The rows of the report. */
+  enum Row {
+    USUAL,
+    SMALL,
+    COLD,
+    RESTART,
+    LOST;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Option(names = "--scale", description = "1, the default, is 98,000 new strings an hour.")
+  private double scale = 1;
+
+  @Option(names = "--rows", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
+  private Set<Row> rows = EnumSet.allOf(Row.class);
+
+  @Option(names = "--capped", description = "Give timed hours a shard's share of the disk.")
+  private boolean capped;
+
+  @Mixin private RigOptions options = new RigOptions();
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  private int scaled(long full) {
+    return (int) Math.max(1, Math.round((double) full * scale));
+  }
+
+  private int cacheMib(int full) {
+    return Math.max(LEAST_MIB, scaled(full));
+  }
+
+  private DiskCap.Rates disk() {
+    return new DiskCap.Rates(scaled(DISK.reads()), scaled(DISK.bytes()));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Report report =
+        new Report(spec.commandLine().getOut(), spec.commandLine().getErr(), options.json);
+    Past past = new Past(options.workload, 1, 1, options.versions, scaled(NEW));
+    try (Rig rig = new Rig(options, past, capped)) {
+      rig.prepare(cacheMib(USUAL_MIB), report);
+      report.add("stored", stored(rig, past));
+      report.add("floor of an hour", floor());
+      for (Row row : rows) {
+        switch (row) {
+          case USUAL -> hoursWith(USUAL_MIB, "usual cache", rig, report);
+          case SMALL -> hoursWith(SMALL_MIB, "small cache", rig, report);
+          case COLD -> hoursWith(COLD_MIB, "cold", rig, report);
+          case RESTART -> restart(rig, report);
+          case LOST -> loseIndex(rig, report);
+        }
+      }
+    }
+    report.finish(past.size() + " strings; every answer checked");
+    return 0;
+  }
+
+  private static Figures stored(Rig rig, Past past) throws IOException {
+    double index = (double) rig.indexFiles().stream().mapToLong(it -> it.toFile().length()).sum();
+    double all = (double) FileUtils.sizeOfDirectory(rig.nodes.dataOf(0).toFile());
+    return new Figures()
+        .with("bytes_a_string", all / (double) past.size())
+        .with("of_which_index", index / (double) past.size());
+  }
+
+  /** One read of one page for each returning string. */
+  private Figures floor() {
+    double reads = scaled(RETURNING);
+    return withDiskSeconds(
+        new Figures()
+            .with("reads", reads)
+            .with("read_gb", reads * BYTES_PER_READ / 1e9)
+            .with(Figures.CORE, reads * CORE_SECONDS_PER_READ));
+  }
+
+  private Figures withDiskSeconds(Figures used) {
+    return used.with("disk_s", disk().secondsFor(used.get("reads"), used.get("read_gb") * 1e9));
+  }
+
+  private Figures hour(Rig rig, int returning) throws IOException {
+    Supplier<LoadResult> load = rig.calls().hour(scaled(NEW), returning);
+    rig.nodes.capDisks(disk());
+    Figures used =
+        rig.measure(
+            () -> {
+              var _ = load.get();
+            });
+    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
+    return withDiskSeconds(used);
+  }
+
+  private void hoursWith(int mib, String label, Rig rig, Report report) throws IOException {
+    rig.nodes.stop();
+    double ready = rig.start(cacheMib(mib));
+    double quiet = ready + rig.nodes.awaitQuiet();
+    Figures start = new Figures().with("ready_s", ready).with("quiet_s", quiet);
+    report.add(label + ", start", start.with(rig.nodes.usage().getFirst().figures()));
+    report.add(label + ", first hour", hour(rig, scaled(RETURNING)));
+    List<Figures> hours = new ArrayList<>();
+    for (int number = 1; number <= options.hours; number++) {
+      rig.nodes.awaitQuiet();
+      hours.add(report.add(label + ", worst hour " + number, hour(rig, scaled(RETURNING))));
+    }
+    report.addSpread(label + ", worst hour", hours);
+    rig.nodes.awaitQuiet();
+    report.add(label + ", new strings only", hour(rig, 0));
+    rig.nodes.awaitQuiet();
+    int keys = Math.min(KEYS_IN_A_CALL, scaled(RETURNING));
+    report.add(
+        label + ", pinned reads",
+        new Figures()
+            .with("encode_reads_a_key", rig.measure(rig.calls().encode(keys)).get("reads") / keys)
+            .with("decode_reads_a_key", rig.measure(rig.calls().decode(keys)).get("reads") / keys)
+            .with("floor", 1));
+    report.add(label + ", heap", new Figures().with("live_mb", liveHeapBytes(rig) / 1e6));
+  }
+
+  private static double liveHeapBytes(Rig rig) throws IOException {
+    return (double) Proc.liveHeapBytes(rig.nodes.process(0));
+  }
+
+  /** The hour comes as soon as the node is ready, beside whatever it still has to do. */
+  private void restart(Rig rig, Report report) throws IOException {
+    rig.nodes.stop();
+    Figures ready = new Figures().with("ready_s", rig.start(cacheMib(USUAL_MIB)));
+    report.add("restart, hour at once", ready.with(hour(rig, scaled(RETURNING))));
+    rig.nodes.awaitQuiet();
+  }
+
+  private void loseIndex(Rig rig, Report report) throws IOException {
+    rig.nodes.stop();
+    Path largest = rig.indexFiles().getFirst();
+    Figures lost = new Figures().with("lost_gb", (double) Files.size(largest) / 1e9);
+    Files.delete(largest);
+    long start = System.nanoTime();
+    lost.with("ready_s", rig.start(cacheMib(USUAL_MIB)));
+    var _ = rig.calls().hour(scaled(NEW), scaled(RETURNING)).get();
+    lost.with("loaded_s", Meter.secondsSince(start));
+    rig.nodes.awaitQuiet();
+    report.add("largest index file lost", lost.with(rig.nodes.usage().getFirst().figures()));
+  }
+}

@@ -1,5 +1,6 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.cache.UnsavedPages;
@@ -7,13 +8,19 @@ import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.RunFilter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
-/** What a cache is best filled with, for lookups in some shards. */
+/**
+ * What a node's cache is best filled with. For the shards that it serves, that is their outlines,
+ * then index runs or filters of them, and then their newest strings. The shards that it only holds
+ * get what is left.
+ */
 public final class CachePlan {
   /** The index leaves them this much. Of 3 GB, that is the last week's. */
   private static final int CACHE_PER_NEWEST_STRINGS = 11;
@@ -26,70 +33,132 @@ public final class CachePlan {
   /** Its age is the share of its shard's bytes that are newer. */
   private record Piece(Slab slab, long offset, long length, double age) {}
 
-  private final Map<ShardHolding, Indexes> shards = new LinkedHashMap<>();
+  /** A shard, and its runs when the plan was made. */
+  private record Shard(ShardHolding holding, Indexes indexes, List<IndexRun> runs) {}
 
-  void add(ShardHolding shard, Indexes itsIndexes) {
-    shards.put(shard, itsIndexes);
+  private final Cache cache;
+  private final List<Shard> served = new ArrayList<>();
+  private final List<Shard> held = new ArrayList<>();
+  private final Map<IndexRun, UnsavedPages> filters = new LinkedHashMap<>();
+
+  public CachePlan(Cache cache) {
+    this.cache = cache;
   }
 
-  /** Has the cache keep as much as fits, with filters for the runs that don't. */
-  public void keep(Cache cache, BooleanSupplier mayGoOn) {
-    List<List<IndexRun>> runs = shards.keySet().stream().map(shard -> shard.index.runs()).toList();
-    long room = cache.leastKeptBytes() - cache.capacity() / CACHE_PER_NEWEST_STRINGS;
-    Map<IndexRun, UnsavedPages> filters = new LinkedHashMap<>();
-    FilterSizes.choose(runs, room)
-        .forEach((run, pages) -> filters.put(run, pagesOfFilter(run, pages, cache)));
-    for (IndexRun run : runs.stream().flatMap(List::stream).toList()) {
+  void add(ShardHolding holding, Indexes itsIndexes, boolean isServed) {
+    (isServed ? served : held).add(new Shard(holding, itsIndexes, holding.index.runs()));
+  }
+
+  /** Whether the cache has room for every run of the served shards, and so needs no filter. */
+  public boolean indexFits() {
+    return runsOf(served).stream().mapToLong(IndexRun::bytes).sum() <= roomForIndex();
+  }
+
+  private long roomForIndex() {
+    return cache.leastKeptBytes() - roomForNewestStrings();
+  }
+
+  private long roomForNewestStrings() {
+    return cache.capacity() / CACHE_PER_NEWEST_STRINGS;
+  }
+
+  private static List<IndexRun> runsOf(List<Shard> shards) {
+    return shards.stream().flatMap(shard -> shard.runs.stream()).toList();
+  }
+
+  /**
+   * Reads just the tables that say where an entry or a string is. With those, a new string costs a
+   * search one read and a returning one two, whatever else is cached. It is for a node's start,
+   * since it lets go of all else.
+   */
+  public void keepOutlines(BooleanSupplier mayGoOn) {
+    cache.keep(List.of(), tablesOf(served), mayGoOn);
+  }
+
+  /** Has the cache keep as much as fits, and sets pages aside for {@link #buildFilters}. */
+  public void keep(BooleanSupplier mayGoOn) {
+    Ranges ranges = tablesOf(served);
+    long room = roomForIndex();
+    if (!indexFits()) {
+      // A stand-in has no room for more, and would read them for each key.
+      held.forEach(shard -> shard.holding.index.wantOutlines(ranges));
+      room -= ranges.bytes();
+    }
+    FilterSizes sizes = FilterSizes.choose(served.stream().map(Shard::runs).toList(), room);
+    sizes.filterPages().forEach((run, count) -> filters.put(run, pagesOfFilter(run, count)));
+    for (IndexRun run : runsOf(served)) {
       if (run.filter().filter(its -> !its.pages().equals(filters.get(run))).isPresent()) {
         run.setFilter(null);
       }
     }
-    cache.keep(filters.values(), ranges(filters.keySet()), mayGoOn);
-    shards.forEach(
-        (shard, indexes) -> indexes.reading(() -> buildFilters(shard, filters, mayGoOn)));
+    // Left from when they were served.
+    runsOf(held).forEach(run -> run.setFilter(null));
+    addRunsAndStrings(served, sizes.whole(), ranges);
+    cache.keep(filters.values(), ranges, mayGoOn);
   }
 
-  private static UnsavedPages pagesOfFilter(IndexRun run, int count, Cache cache) {
+  private UnsavedPages pagesOfFilter(IndexRun run, int count) {
     return run.filter()
         .map(RunFilter::pages)
         .filter(pages -> pages.count() == count && pages.isWhole())
         .orElseGet(() -> cache.newUnsavedPages(count));
   }
 
-  private static void buildFilters(
-      ShardHolding shard, Map<IndexRun, UnsavedPages> filters, BooleanSupplier mayGoOn) {
-    for (IndexRun run : shard.index.runs()) {
-      UnsavedPages pages = filters.get(run);
-      if (pages != null && run.filter().isEmpty()) {
-        RunFilter.build(run, pages, mayGoOn);
+  /**
+   * Builds the filters that {@link #keep} has made room for. Each reads its run, and checks it.
+   *
+   * @param pace hears how many bytes a thread has gone through, and may hold it back or stop it
+   */
+  public void buildFilters(Scheduler scheduler, int threads, LongConsumer pace) {
+    List<Runnable> builds = new ArrayList<>();
+    for (Shard shard : served) {
+      for (IndexRun run : shard.runs) {
+        UnsavedPages pages = filters.get(run);
+        if (pages != null && run.filter().isEmpty()) {
+          builds.add(() -> shard.indexes.reading(() -> buildIfInUse(shard, run, pages, pace)));
+        }
       }
+    }
+    scheduler.parallel(builds.size(), threads, i -> builds.get(i).run());
+  }
+
+  private static void buildIfInUse(
+      Shard shard, IndexRun run, UnsavedPages pages, LongConsumer pace) {
+    if (shard.holding.index.runs().contains(run)) {
+      RunFilter.build(run, pages, pace);
     }
   }
 
-  /** See {@link Cache#fillUnused}. */
-  public void fillUnused(Cache cache, BooleanSupplier mayGoOn) {
-    // Left from when they were served.
-    shards.keySet().forEach(shard -> shard.index.runs().forEach(run -> run.setFilter(null)));
-    cache.fillUnused(ranges(Set.of()), mayGoOn);
+  /** Reads the shards that are only held into memory that nothing else wants. */
+  public void fillUnused(BooleanSupplier mayGoOn) {
+    Ranges ranges = new Ranges();
+    held.forEach(shard -> shard.holding.index.wantOutlines(ranges));
+    addRunsAndStrings(held, runsOf(held), ranges);
+    cache.fillUnused(ranges, mayGoOn);
+  }
+
+  private static Ranges tablesOf(List<Shard> shards) {
+    Ranges ranges = new Ranges();
+    shards.forEach(shard -> shard.holding.index.wantOutlines(ranges));
+    return ranges;
   }
 
   /**
-   * All that lookups can read, but for the filtered runs. The index and the slabs' contents come
-   * first, and then the newer strings, which return oftenest.
+   * Adds the rest of what lookups can read, the most useful first: the runs that are to be whole,
+   * the slabs' contents, the newest strings, which return oftenest, and what is left of each.
    */
-  private Ranges ranges(Set<IndexRun> filtered) {
-    Ranges ranges = new Ranges();
-    filtered.forEach(run -> run.wantOutline(ranges));
-    // Each key asks every run, so the largest have the fewest questions for each page.
-    shards.keySet().stream()
-        .flatMap(shard -> shard.index.runs().stream())
-        .filter(run -> !filtered.contains(run))
-        .sorted(Comparator.comparingLong(IndexRun::bytes))
-        .forEach(run -> run.wantAll(ranges));
+  private void addRunsAndStrings(List<Shard> shards, List<IndexRun> whole, Ranges ranges) {
+    // A key asks a small run as often as a large one.
+    Comparator<IndexRun> busiestFirst =
+        Comparator.comparingDouble(run -> (double) run.bytes() / run.shareOfKeys());
+    whole.stream().sorted(busiestFirst).forEach(run -> run.wantAll(ranges));
     List<Piece> pieces = new ArrayList<>();
-    for (ShardHolding shard : shards.keySet()) {
+    for (Shard shard : shards) {
       List<Slab> slabs =
-          shard.chain().links().stream().map(Link::slab).filter(it -> !it.isDamaged()).toList();
+          shard.holding.chain().links().stream()
+              .map(Link::slab)
+              .filter(slab -> !slab.isDamaged())
+              .toList();
       for (Slab slab : slabs) {
         SlabHeader header = slab.header();
         slab.want(ranges, header.contentsOffset(), header.length() - header.contentsOffset());
@@ -97,8 +166,21 @@ public final class CachePlan {
       cut(slabs, pieces);
     }
     pieces.sort(Comparator.comparingDouble(Piece::age));
+    int newest = 0;
+    for (long left = roomForNewestStrings(); newest < pieces.size() && left > 0; newest++) {
+      left -= pieces.get(newest).length;
+    }
+    add(pieces.subList(0, newest), ranges);
+    Set<IndexRun> added = new HashSet<>(whole);
+    runsOf(shards).stream()
+        .filter(run -> !added.contains(run))
+        .sorted(busiestFirst)
+        .forEach(run -> run.wantAll(ranges));
+    add(pieces.subList(newest, pieces.size()), ranges);
+  }
+
+  private static void add(List<Piece> pieces, Ranges ranges) {
     pieces.forEach(piece -> piece.slab.want(ranges, piece.offset, piece.length));
-    return ranges;
   }
 
   private static void cut(List<Slab> slabs, List<Piece> into) {

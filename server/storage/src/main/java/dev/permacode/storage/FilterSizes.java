@@ -3,68 +3,111 @@ package dev.permacode.storage;
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
 import dev.permacode.storage.index.IndexRun;
-import java.util.Comparator;
+import dev.permacode.storage.index.RunFilter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Chooses the runs that the cache keeps only a filter of, so that the index fits: as few as it
- * takes, and the largest, whose strings are the oldest. The reasons are in journal/filters.md.
+ * Shares the cache out among index runs that don't all fit, so that a load makes the fewest reads.
+ * The cache keeps a run whole, or a filter of it, or nothing. A byte gets a price in reads, each
+ * run takes its cheapest choice at that price, and the price rises until the choices fit. The
+ * reasons for the figures are in journal/filters.md.
+ *
+ * @param whole the runs to keep, in the order given
+ * @param filterPages the size of each filter
  */
-final class FilterSizes {
-  /** For each entry, if one run is all of its shard. One absent key in 35 then passes. */
-  private static final double MOST_BITS = 7.5;
+record FilterSizes(List<IndexRun> whole, Map<IndexRun, Integer> filterPages) {
 
+  /** The share of a load's keys that are taken to be somewhere in the shard. They pass a filter. */
+  private static final double RETURNING = 0.25;
+
+  private static final double LEAST_BITS = 1.5;
+  private static final double MOST_BITS = 14;
   private static final double STEP_BITS = 0.5;
 
-  /** What halves the absent keys that pass a Bloom filter. */
-  private static final double BITS_PER_HALVING = 1 / Math.log(2);
+  /** A change reads the whole run, so what the cache has counts as so much cheaper. */
+  private static final double DISCOUNT = 0.05;
 
-  /** Building a filter reads its whole run, so one that is this near to its best size stays. */
-  private static final double NEAR_ENOUGH = 0.125;
+  /** Prices are searched between two to the minus this, and one. */
+  private static final double PRICE_RANGE_BITS = 64;
 
-  /** A filter that is larger, beside its run, is not worth the reads for the keys that pass. */
-  private static final double MOST_SHARE_OF_RUN = 2 / 3.0;
+  private static final int PRICES_TRIED = 32;
 
-  private record Candidate(IndexRun run, long entriesOfShard) {
-    /** Every key asks every run, so the smaller a run, the fewer keys are let pass. */
-    int pages(double bits) {
-      double halvings = Math.log((double) entriesOfShard / run.count()) / Math.log(2);
-      double bytes = (bits + halvings * BITS_PER_HALVING) * run.count() / Byte.SIZE;
-      int best = (int) Math.ceil(bytes / PAGE_BYTES);
-      return run.filter()
-          .map(filter -> filter.pages().count())
-          .filter(present -> Math.abs(present - best) <= NEAR_ENOUGH * best)
-          .orElse(best);
+  /** The reads are for each key of the run's shard. A whole run has no filter, and costs none. */
+  private record Choice(long bytes, double reads, int filterPages, boolean isPresent) {
+    double costAt(double price) {
+      return (reads + price * (double) bytes) * (isPresent ? 1 - DISCOUNT : 1);
     }
   }
 
-  private FilterSizes() {}
+  private record Candidate(IndexRun run, List<Choice> choices) {
+    static Candidate of(IndexRun run, long stringsOfShard) {
+      double hits = Math.min(run.shareOfKeys(), RETURNING * run.count() / (double) stringsOfShard);
+      List<Choice> choices = new ArrayList<>();
+      choices.add(new Choice(run.bytes(), 0, 0, run.staysInMemory()));
+      choices.add(new Choice(0, run.shareOfKeys(), 0, false));
+      run.filter().ifPresent(its -> choices.add(filter(run, hits, its.pages().count(), true)));
+      for (double bits = LEAST_BITS; bits <= MOST_BITS; bits += STEP_BITS) {
+        int pages = (int) Math.ceil(bits * run.count() / Byte.SIZE / PAGE_BYTES);
+        choices.add(filter(run, hits, pages, false));
+      }
+      return new Candidate(run, choices);
+    }
 
-  /** The pages of each filter, for these shards' runs in so many bytes. */
-  static Map<IndexRun, Integer> choose(List<List<IndexRun>> shards, long room) {
-    List<Candidate> largestFirst =
-        shards.stream()
-            .flatMap(runs -> runs.stream().map(run -> new Candidate(run, runs.getLast().endRank())))
-            .filter(each -> each.run.file().isPresent())
-            .sorted(Comparator.comparingLong(each -> -each.run.bytes()))
-            .toList();
-    long excess = largestFirst.stream().mapToLong(each -> each.run.bytes()).sum() - room;
-    Map<IndexRun, Integer> chosen = new LinkedHashMap<>();
-    long saved = 0;
-    for (double bits = MOST_BITS; saved < excess && bits > STEP_BITS; bits -= STEP_BITS) {
-      chosen.clear();
-      saved = 0;
-      for (Candidate each : largestFirst) {
-        long bytes = (long) each.pages(bits) * PAGE_BYTES;
-        if (saved < excess && bytes <= (long) (MOST_SHARE_OF_RUN * (double) each.run.bytes())) {
-          chosen.put(each.run, each.pages(bits));
-          saved += each.run.bytes() - bytes;
-        }
+    private static Choice filter(IndexRun run, double hits, int pages, boolean isPresent) {
+      double passing = (run.shareOfKeys() - hits) * RunFilter.shareThatPasses(run, pages);
+      return new Choice((long) pages * PAGE_BYTES, hits + passing, pages, isPresent);
+    }
+
+    Choice cheapestAt(double price) {
+      Choice best = choices.getFirst();
+      for (Choice choice : choices) {
+        best = choice.costAt(price) < best.costAt(price) ? choice : best;
+      }
+      return best;
+    }
+  }
+
+  /** For these shards' runs, in so many bytes. Runs on the heap take none. */
+  static FilterSizes choose(List<List<IndexRun>> shards, long room) {
+    List<IndexRun> stored =
+        shards.stream().flatMap(List::stream).filter(run -> run.file().isPresent()).toList();
+    if (stored.stream().mapToLong(IndexRun::bytes).sum() <= room) {
+      return new FilterSizes(stored, Map.of());
+    }
+    List<Candidate> candidates = new ArrayList<>();
+    for (List<IndexRun> runs : shards) {
+      runs.stream()
+          .filter(run -> run.file().isPresent())
+          .forEach(run -> candidates.add(Candidate.of(run, runs.getLast().endRank())));
+    }
+    double price = lowestPriceThatFits(candidates, room);
+    FilterSizes chosen = new FilterSizes(new ArrayList<>(), new LinkedHashMap<>());
+    for (Candidate each : candidates) {
+      Choice choice = each.cheapestAt(price);
+      if (choice.filterPages > 0) {
+        chosen.filterPages.put(each.run, choice.filterPages);
+      } else if (choice.bytes > 0) {
+        chosen.whole.add(each.run);
       }
     }
-    // Where even the least filters don't fit, nearly all of the index is scanned in any case.
-    return saved < excess ? Map.of() : chosen;
+    return chosen;
+  }
+
+  private static double lowestPriceThatFits(List<Candidate> candidates, long room) {
+    double tooLow = -PRICE_RANGE_BITS;
+    double highEnough = 0;
+    for (int i = 0; i < PRICES_TRIED; i++) {
+      double exponent = (tooLow + highEnough) / 2;
+      double price = Math.pow(2, exponent);
+      if (candidates.stream().mapToLong(each -> each.cheapestAt(price).bytes).sum() <= room) {
+        highEnough = exponent;
+      } else {
+        tooLow = exponent;
+      }
+    }
+    return Math.pow(2, highEnough);
   }
 }

@@ -34,7 +34,7 @@ public interface Holdings extends AutoCloseable {
 
   DictionarySpec spec();
 
-  void addTo(CachePlan plan, IntPredicate chosenShards);
+  void addTo(CachePlan plan, IntPredicate isServed);
 
   // Which shards are here.
 

@@ -95,6 +95,10 @@ final class Indexes {
         Comparator.comparingLong(IndexRun::firstRank).thenComparingLong(run -> -run.count()));
     publish(found);
     measure();
+    if (outgrownCache) {
+      // The first load would otherwise wait while the whole index is read.
+      found.forEach(IndexRun::trustEarlierCheck);
+    }
   }
 
   private synchronized void noteToDelete(String name) {
@@ -152,6 +156,7 @@ final class Indexes {
       try {
         if (!inUse.isEmpty()) {
           file.checkOnDisk(cache, inUse, pace);
+          readers.during(() -> checkOnce(file, pace));
         }
       } catch (DamagedRun e) {
         // One that a merge has replaced meanwhile is gone for a good reason.
@@ -160,6 +165,11 @@ final class Indexes {
         }
       }
     }
+  }
+
+  private boolean checkOnce(IndexFile file, LongConsumer pace) {
+    runsIn(file).forEach(run -> run.checkOnce(pace));
+    return true;
   }
 
   private List<IndexRun> runsIn(IndexFile file) {

@@ -368,10 +368,8 @@ final class PackHoldings implements Holdings {
   }
 
   @Override
-  public void addTo(CachePlan plan, IntPredicate chosenShards) {
-    shards().stream()
-        .filter(shard -> chosenShards.test(shard.shard()))
-        .forEach(shard -> plan.add(shard, indexes));
+  public void addTo(CachePlan plan, IntPredicate isServed) {
+    shards().forEach(shard -> plan.add(shard, indexes, isServed.test(shard.shard())));
   }
 
   RecentStrings recent() {

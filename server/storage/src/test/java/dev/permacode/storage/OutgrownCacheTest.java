@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
@@ -10,6 +11,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Pairs;
 import dev.permacode.storage.index.RunFilter;
+import dev.permacode.testkit.InlineScheduler;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.List;
@@ -42,9 +44,10 @@ class OutgrownCacheTest {
   }
 
   private void warm() {
-    CachePlan plan = new CachePlan();
+    CachePlan plan = new CachePlan(replica.holdings.cache());
     replica.holdings.addTo(plan, _ -> true);
-    plan.keep(replica.holdings.cache(), () -> true);
+    plan.keep(() -> true);
+    plan.buildFilters(new InlineScheduler(1), 1, _ -> {});
   }
 
   private IndexRun run() {
@@ -57,7 +60,6 @@ class OutgrownCacheTest {
 
   private long readsForNewStrings() {
     // The first search after a restart checks the slab, which pushes the run out of the cache.
-    run().requireChecked();
     replica.assertAnswers(reference.head(), 0, List.of("first"));
     long before = replica.holdings.cache().usage().reads();
     for (String id : ids(STRINGS, STRINGS + 200)) {
@@ -71,7 +73,43 @@ class OutgrownCacheTest {
     assertThat(readsForNewStrings()).isGreaterThan(20);
     replica.restart();
     warm();
-    assertThat(readsForNewStrings()).isLessThan(12);
+    assertThat(readsForNewStrings()).isLessThan(16);
+    assertFindsAll();
+  }
+
+  @Test
+  void theFirstMissAfterARestartDoesNotReadTheWholeRun() {
+    replica.holdings.checks().checkSlabs(1);
+    long before = replica.holdings.cache().usage().bytesRead();
+    replica.assertAnswers(reference.head(), 0, List.of("first"));
+    assertThat(replica.holdings.cache().usage().bytesRead() - before).isLessThan(run().bytes() / 4);
+  }
+
+  @Test
+  void theScrubRepeatsARunsCheckOnce() {
+    long[] paced = new long[2];
+    replica.holdings.checks().renewDamagedIndexes(bytes -> paced[0] += bytes);
+    replica.holdings.checks().renewDamagedIndexes(bytes -> paced[1] += bytes);
+    assertThat(paced[0] - paced[1]).isEqualTo(run().bytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunThatChangedUnderItsChecksumAndTimeIsFoundByTheScrubOrByItsFilter(boolean byFilter) {
+    String file = run().file().orElseThrow().name();
+    byte[] bytes = replica.disk.bytesOf(file);
+    int salt = Bytes.getInt(bytes, CHECKED_BYTES) ^ Bytes.checksum(bytes, 0, CHECKED_BYTES);
+    bytes[CHECKED_BYTES / 2] ^= 1;
+    Bytes.setInt(bytes, CHECKED_BYTES, salt ^ Bytes.checksum(bytes, 0, CHECKED_BYTES));
+    replica.disk.putKeepingTime(file, bytes);
+    replica.restart();
+
+    if (byFilter) {
+      warm();
+    } else {
+      replica.holdings.checks().renewDamagedIndexes(_ -> {});
+    }
+    assertThat(replica.holdings.shard(0).index.runs()).isEmpty();
     assertFindsAll();
   }
 
@@ -80,8 +118,12 @@ class OutgrownCacheTest {
     warm();
     Pairs keys = new Pairs();
     keys.addFingerprints(new Random(1).longs(100_000).toArray(), 0, 100_000, 1);
-    run().filter().orElseThrow().addPassing(run(), keys, 0, 100_000);
-    assertThat(keys.count() - 100_000).isBetween(2_300, 2_900);
+    RunFilter filter = run().filter().orElseThrow();
+    filter.addPassing(run(), keys, 0, 100_000);
+    double expected = 100_000 * RunFilter.shareThatPasses(run(), filter.pages().count());
+    assertThat(keys.count() - 100_000.0)
+        .isLessThan(6_500)
+        .isCloseTo(expected, withinPercentage(15));
   }
 
   @Test

@@ -67,9 +67,15 @@ final class ShardBenchmark {
         nanosAndCounts.clear();
       }
     }
-    CachePlan plan = new CachePlan();
+    CachePlan plan = new CachePlan(holdings.cache());
     holdings.addTo(plan, _ -> true);
-    time("warming a string", (int) head.size(), () -> plan.keep(holdings.cache(), () -> true));
+    time(
+        "warming a string",
+        (int) head.size(),
+        () -> {
+          plan.keep(() -> true);
+          plan.buildFilters(scheduler, 1, _ -> {});
+        });
     nanosAndCounts.forEach(
         (what, sums) -> System.out.printf("%s: %d ns%n", what, sums[0] / sums[1]));
     System.out.printf(

@@ -4,6 +4,8 @@ import dev.permacode.storage.CachePlan;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.cache.Cache;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * Fills the cache by long reads, which cost a hundredth of the disk's time that a load's misses
@@ -16,18 +18,23 @@ final class Warming {
   private final Machine machine;
   private final Cache cache;
   private final Replicas replicas;
+  private final LongConsumer pace;
   private final Chore chore;
   private volatile long changesSeen = -1;
   private volatile boolean warm;
 
-  Warming(Machine machine, Replicas replicas) {
+  /** The pace holds the building of filters back while a load is served. */
+  Warming(Machine machine, Replicas replicas, LongConsumer pace) {
+    this.pace = pace;
     this.machine = machine;
     this.cache = machine.cache();
     this.replicas = replicas;
     this.chore = new Chore(machine.scheduler(), REST, this::fill);
   }
 
-  /** Whether the shards that it serves have been read once since the start. */
+  /**
+   * Whether it has read the index of the shards that it serves or, if that can't fit, its outlines.
+   */
   boolean isWarm() {
     return warm;
   }
@@ -52,7 +59,7 @@ final class Warming {
     long changes = changes();
     // What is written enters the cache, so a young dictionary needs no pass.
     if (!holdsAll() || cache.usage().heldBytes() > cache.capacity() / 2) {
-      planFor(true).keep(cache, () -> !replicas.isStopping());
+      keep(plan());
     }
     warm = true;
     if (isIdle()) {
@@ -60,10 +67,21 @@ final class Warming {
     }
     if (!holdsAll()) {
       // The other shards are needed for pinned reads, and when their servers fail.
-      planFor(false).fillUnused(cache, this::isIdle);
+      plan().fillUnused(this::isIdle);
     }
     changesSeen = isIdle() ? changes : changesSeen;
     machine.scheduler().sleep(REST);
+  }
+
+  private void keep(CachePlan plan) {
+    BooleanSupplier mayGoOn = () -> !replicas.isStopping();
+    if (!warm && !plan.indexFits()) {
+      // The rest takes minutes, and saves a load less than half of its reads.
+      plan.keepOutlines(mayGoOn);
+      warm = true;
+    }
+    plan.keep(mayGoOn);
+    plan.buildFilters(machine.scheduler(), Math.ceilDiv(machine.workers(), 2), pace);
   }
 
   private boolean holdsAll() {
@@ -75,12 +93,12 @@ final class Warming {
     return !replicas.isStopping() && !replicas.isServingALoad();
   }
 
-  private CachePlan planFor(boolean served) {
+  private CachePlan plan() {
     int self = machine.membership().id();
-    CachePlan plan = new CachePlan();
+    CachePlan plan = new CachePlan(cache);
     for (Replica replica : replicas.allOpen()) {
       Shards shards = replica.shards;
-      shards.holdings.addTo(plan, shard -> (shards.layout().holdersOf(shard)[0] == self) == served);
+      shards.holdings.addTo(plan, shard -> shards.layout().holdersOf(shard)[0] == self);
     }
     return plan;
   }

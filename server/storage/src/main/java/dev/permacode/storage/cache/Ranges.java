@@ -83,6 +83,11 @@ public final class Ranges {
     return IntStream.range(0, count).mapToLong(i -> lastKey(i) + 1 - firstKey(i)).sum();
   }
 
+  /** The size of those pages. */
+  public long bytes() {
+    return pages() * PAGE_BYTES;
+  }
+
   /** The first so many distinct pages, as ranges in the order of their files and places. */
   Ranges first(int pages) {
     Map<CachedFile, BitSet> chosen = new LinkedHashMap<>();

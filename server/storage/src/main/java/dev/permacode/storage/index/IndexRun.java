@@ -7,6 +7,7 @@ import dev.permacode.storage.cache.Ranges;
 import java.lang.ref.SoftReference;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ public final class IndexRun {
 
   /** Whether this process has compared its entries with its sum. */
   private volatile boolean checked;
+
+  private volatile boolean trusted;
 
   IndexRun(StoredRun header, IndexFile file, long position) {
     this(header, file, position, new byte[0]);
@@ -72,9 +75,22 @@ public final class IndexRun {
     }
   }
 
-  /** A checksum and a file's time don't show that a run found on disk is the one that was built. */
+  /** Compares a run that was found on disk with its sum, unless an earlier check may stand. */
   public void requireChecked() {
+    if (!checked && !trusted) {
+      RunScan.check(this);
+    }
+  }
+
+  /** Lets its writer's check stand for now: a file is named only once its runs have passed (R4). */
+  public void trustEarlierCheck() {
+    trusted = true;
+  }
+
+  /** Repeats the writer's check, once in each process. */
+  public void checkOnce(LongConsumer pace) {
     if (!checked) {
+      pace.accept(bytes());
       RunScan.check(this);
     }
   }
@@ -161,6 +177,11 @@ public final class IndexRun {
 
   boolean staysInMemory(int page) {
     return file == null || file.bytes.isKept(position + (long) page * RunPage.BYTES);
+  }
+
+  /** Whether the cache is keeping all of it, to judge by two pages. */
+  public boolean staysInMemory() {
+    return staysInMemory(header.pages() - 1) && staysInMemory(header.pages() / 2);
   }
 
   /** It has one only while the cache has no room for it. */

@@ -5,7 +5,7 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import dev.permacode.core.Digests;
 import dev.permacode.storage.cache.UnsavedPages;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * A Bloom filter of a run's fingerprints, which the cache keeps in place of a run that it has no
@@ -68,14 +68,28 @@ public final class RunFilter {
     this.bitsSet = shape.bitsSet;
   }
 
-  /**
-   * Reads the whole run, and gives it a filter in these pages if it gets to the end. Each entry
-   * must pass the filter as the cache has it, and those that pass must make the run's sum (R4).
-   */
-  public static void build(IndexRun run, UnsavedPages pages, BooleanSupplier mayGoOn) {
-    int blocks = pages.count() * BLOCKS_IN_PAGE;
+  private static Shape shapeOf(IndexRun run, int pages) {
+    int blocks = pages * BLOCKS_IN_PAGE;
     long best = Math.round(Math.log(2) * blocks * BLOCK_BITS / run.count());
-    Shape shape = new Shape(blocks, Math.clamp(best, 1, MOST_BITS_SET));
+    return new Shape(blocks, Math.clamp(best, 1, MOST_BITS_SET));
+  }
+
+  /** The share of absent keys that would pass a filter of so many pages. */
+  public static double shareThatPasses(IndexRun run, int pages) {
+    Shape shape = shapeOf(run, pages);
+    double setsOfEachBit = (double) shape.bitsSet * run.count() / shape.blocks / BLOCK_BITS;
+    return Math.pow(1 - Math.exp(-setsOfEachBit), shape.bitsSet);
+  }
+
+  /**
+   * Reads the whole run, and gives it a filter in these pages. Each entry must pass the filter as
+   * the cache has it, and those that pass must make the run's sum (R4).
+   *
+   * @param pace hears how many of the run's bytes have been read
+   */
+  public static void build(IndexRun run, UnsavedPages pages, LongConsumer pace) {
+    Shape shape = shapeOf(run, pages.count());
+    int blocks = shape.blocks;
     RunFilter filter = new RunFilter(pages, shape);
     RunScan scan = new RunScan(run);
     Pairs entries = new Pairs();
@@ -95,10 +109,11 @@ public final class RunFilter {
         System.arraycopy(block, 0, page, (number - first) * BLOCK_BYTES, BLOCK_BYTES);
       }
       pages.put(first / BLOCKS_IN_PAGE, page);
-      if (filter.sumOfPassing(run, entries) != sum || !mayGoOn.getAsBoolean()) {
+      if (filter.sumOfPassing(run, entries) != sum) {
         pages.forget((long) first * BLOCK_BYTES);
         return;
       }
+      pace.accept(run.bytes() / pages.count());
     }
     scan.requireSound();
     run.setFilter(filter);

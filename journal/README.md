@@ -97,6 +97,7 @@ A page describes the product as it was when the page was written, so its names a
 
 ## Running and shipping
 
+- [Kubernetes](kubernetes.md)
 - [Operations: who answers what, and how a node stops](operations.md)
 - [Security](security.md)
 - [Signals, and the JVM's start](signals.md)

@@ -116,6 +116,9 @@ final class NodeCommand implements Callable<Integer> {
         options.withMemory(
             options.isVoter() ? heap - Math.min(heap / 2, CATALOG_HEAP_BYTES) : heap,
             cacheMebibytes == null ? cacheBytes(heap) : cacheMebibytes << 20);
+    if (!OwnName.await(options.address(), exit)) {
+      return Exit.DONE;
+    }
     PortSecurity security = ports.security(() -> Optional.of(Locations.localPath(data)));
     Path folder = Locations.localPath(data);
     try (NodeProcess process =

@@ -106,6 +106,9 @@ final class WorkerCommand implements Callable<Integer> {
     UsageException.check(listen == null || servesCluster, "--listen needs a --root.");
     Logger.getLogger("").setLevel(Level.INFO);
 
+    if (listen != null && !OwnName.await(listen, exit)) {
+      return Exit.DONE;
+    }
     if (hasRestarted) {
       heap.noteRestart();
     }

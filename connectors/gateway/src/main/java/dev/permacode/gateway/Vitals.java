@@ -1,9 +1,11 @@
 package dev.permacode.gateway;
 
 import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Meter;
 import dev.permacode.core.env.Recent;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
@@ -26,15 +28,28 @@ record Vitals(PortSecurity security, Meter meter, Turns flight, Turns json) {
   List<Route> routes(Permacode cluster) {
     Recent<String> obstacle =
         new Recent<>(new SystemScheduler(), READINESS_LIFE, () -> obstacle(cluster.status()));
+    Recent<String> obstacleToReads =
+        new Recent<>(new SystemScheduler(), READINESS_LIFE, () -> obstacleToReads(cluster));
     return List.of(
         HealthRoutes.health(),
         HealthRoutes.ready(obstacle::get),
+        HealthRoutes.readable(obstacleToReads::get),
         Route.get("/metrics", Role.READ, _ -> metrics()));
   }
 
   /** A shard without its majority is none: every gateway would drop out, and reads with them. */
   private static String obstacle(ClusterStatus status) {
     return status.leader().isEmpty() ? String.join(" ", status.problems()) : "";
+  }
+
+  /** Pinned reads need only some voter that can say where the shards are. */
+  private static String obstacleToReads(Permacode cluster) {
+    try {
+      cluster.context().catalog().call(new CatalogRequest.DescribeAll(0), READINESS_LIFE);
+      return "";
+    } catch (PermacodeException e) {
+      return "No voter answers. " + e.getMessage();
+    }
   }
 
   private WebResponse metrics() throws IOException {

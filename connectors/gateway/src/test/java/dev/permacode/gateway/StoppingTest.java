@@ -50,10 +50,12 @@ final class StoppingTest {
   void aLostClusterIsAnErrorThatSaysWhatToDo() throws Exception {
     try (TestGateway gateway = TestGateway.start(cli, "--timeout", 8)) {
       Cli.waitUntil(() -> gateway.get("/ready").out().endsWith("200"));
+      assertThat(gateway.get("/readable").out()).endsWith("200");
       stopInMidLoad(gateway, "the_only_node", cluster.pid(0));
       byte[] request = "{\"dictionary\": \"d\", \"values\": []}".getBytes(UTF_8);
       assertThat(gateway.curl("encode", request).out()).endsWith("503");
       assertThat(gateway.get("/ready").out()).endsWith("503");
+      assertThat(gateway.get("/readable").out()).endsWith("503");
       assertThat(gateway.get("/health").out()).endsWith("200");
     }
   }

@@ -64,9 +64,13 @@ final class Dispatcher implements HttpHandler {
     security.checkUser(exchange.getLocalAddress(), exchange.getRemoteAddress());
     guard.checkOrigin(method, exchange.getRequestHeaders());
     Route route = routeFor(exchange);
-    if (isProbe(exchange, method)) {
+    Optional<Route> probe =
+        method.equals("GET") && showsNoCertificate(exchange)
+            ? HealthRoutes.forStrangers(route)
+            : Optional.empty();
+    if (probe.isPresent()) {
       exchange.getResponseHeaders().set("Connection", "close");
-      send(exchange, WebResponse.text(200, ""));
+      send(exchange, HealthRoutes.statusAlone(probe.get()));
       return;
     }
     Role caller = roleOf(exchange);
@@ -103,14 +107,11 @@ final class Dispatcher implements HttpHandler {
     if (guard.knowsName(exchange.getRequestHeaders())) {
       return route;
     }
-    return HealthRoutes.underAnyName(route).orElseThrow(SiteGuard::unknownName);
+    return HealthRoutes.forStrangers(route).orElseThrow(SiteGuard::unknownName);
   }
 
-  /** Kubernetes can show no certificate, and learns only that the process answers. */
-  private static boolean isProbe(HttpExchange exchange, String method) {
-    if (!(exchange instanceof HttpsExchange tls
-        && method.equals("GET")
-        && HealthRoutes.HEALTH.equals(exchange.getRequestURI().getPath()))) {
+  private static boolean showsNoCertificate(HttpExchange exchange) {
+    if (!(exchange instanceof HttpsExchange tls)) {
       return false;
     }
     try {

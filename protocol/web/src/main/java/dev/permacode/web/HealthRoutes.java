@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that supervisors and load balancers poll. */
 public final class HealthRoutes {
-  static final String HEALTH = "/health";
+  private static final String HEALTH = "/health";
   private static final String READY = "/ready";
+
+  private static final String READABLE = "/readable";
 
   private HealthRoutes() {}
 
@@ -23,14 +25,24 @@ public final class HealthRoutes {
     return of(READY, obstacle, "It is ready.");
   }
 
+  /** Unlike {@link #ready}, this passes while pinned reads go on with no leader. */
+  public static Route readable(Supplier<String> obstacle) {
+    return of(READABLE, obstacle, "It serves reads.");
+  }
+
   /**
-   * A balancer sends no name with its check, or one of its own. So may a page on another site (DNS
-   * rebinding), so the answer is the status alone.
+   * The route, if it is a check that anyone may ask, as one that answers with the status alone. A
+   * balancer sends no name or one of its own, as may a page on another site (DNS rebinding), and
+   * Kubernetes can show no certificate.
    */
-  static Optional<Route> underAnyName(@Nullable Route route) {
+  static Optional<Route> forStrangers(@Nullable Route route) {
     return Optional.ofNullable(route)
-        .filter(it -> List.of(HEALTH, READY).contains(it.path()))
-        .map(it -> Route.get(it.path(), it.role(), _ -> WebResponse.text(statusOf(it), "")));
+        .filter(it -> List.of(HEALTH, READY, READABLE).contains(it.path()))
+        .map(it -> Route.get(it.path(), it.role(), _ -> statusAlone(it)));
+  }
+
+  static WebResponse statusAlone(Route check) throws IOException {
+    return WebResponse.text(statusOf(check), "");
   }
 
   private static int statusOf(Route check) throws IOException {

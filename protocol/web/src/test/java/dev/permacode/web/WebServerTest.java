@@ -219,7 +219,10 @@ class WebServerTest {
       assertThat(ask(probe, server, "GET /health", "", HOST))
           .contains(" 200 ")
           .doesNotContain("running");
-      for (String request : List.of("POST /load", "GET /d/a", "GET /none")) {
+      assertThat(ask(probe, server, "GET /ready", "", HOST))
+          .contains(" 503 ")
+          .doesNotContain("secret");
+      for (String request : List.of("POST /load", "POST /ready", "GET /d/a", "GET /none")) {
         assertThat(ask(probe, server, request, "1", HOST, JSON))
             .contains(" 403 ")
             .doesNotContain("/health");

@@ -56,6 +56,7 @@ public final class Monitor {
             Route.get("/metrics", Role.READ, _ -> metrics(node, security)),
             HealthRoutes.health(),
             HealthRoutes.ready(node::unready),
+            HealthRoutes.readable(node::unreadable),
             HealthRoutes.of(
                     "/restartable", () -> obstacleToRestart(node), "One node may be restarted.")
                 .behind(costly)));

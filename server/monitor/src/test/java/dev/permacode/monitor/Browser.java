@@ -1,6 +1,7 @@
 package dev.permacode.monitor;
 
 import com.sun.security.auth.module.UnixSystem;
+import dev.permacode.testkit.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,6 +11,7 @@ import dev.permacode.server.replica.ReplicaService;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
+import dev.permacode.testkit.Programs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

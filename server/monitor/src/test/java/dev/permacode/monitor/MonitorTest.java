@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
+import dev.permacode.testkit.Programs;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,22 @@ class MonitorTest {
   }
 
   @Test
+  void readsHaveACheckThatNeedsALeaderOrTheWitness() throws Exception {
+    Path witness = Files.createDirectory(folder.resolve("witness"));
+    try (TestCluster cluster = TestCluster.of(3, "--http-port", port, "--witness", witness)) {
+      cluster.cli(folder).run("create", "d").succeeded();
+      cluster.cli(folder).start("load", "d", "-").feed("ann\n").await().succeeded();
+      await(0, "/restartable", "\n200");
+      cluster.signal("KILL", 1, 2);
+      await(0, "/ready", "\n503");
+      assertThat(get(0, "/readable")).endsWith("\n200");
+
+      Files.move(witness, folder.resolve("away"));
+      await(0, "/readable", "nor the witness.\n503");
+    }
+  }
+
+  @Test
   void withTlsItNeedsACredentialAndPromtoolAcceptsWhatItServes() throws Exception {
     try (TestCluster cluster = TestCluster.of(1, "--http-port", port, "--tls")) {
       Path reader = cluster.folder().resolve("credentials/read.pem");
@@ -81,7 +98,10 @@ class MonitorTest {
           Cli.in(folder).launchedBy("curl", "-sk", "-H", "Host: pod.test", "-w", "%{http_code}");
       String node = "https://127.0.0.1:" + port;
       assertThat(kubelet.run(node + "/health").succeeded().out()).isEqualTo("\n200");
-      for (String path : List.of("/", "/ready", "/restartable", "/metrics")) {
+      for (String path : List.of("/ready", "/readable")) {
+        Cli.waitUntil(() -> kubelet.run(node + path).out().equals("\n200"));
+      }
+      for (String path : List.of("/", "/restartable", "/metrics")) {
         assertThat(kubelet.run(node + path).succeeded().out())
             .endsWith("403")
             .doesNotContain("127.0.0.1", "permacode_");

@@ -121,6 +121,21 @@ public final class Leases {
     holderOf(dictionary).end();
   }
 
+  /** Whether the witness now gives a lease on any of these. It waits for a moment at most. */
+  public boolean witnessVouchesForAny(LongStream dictionaries) {
+    if (readingWithin(PATIENCE).isEmpty()) {
+      scheduler.await(readWitness(), PATIENCE);
+    }
+    return readingWithin(Lease.LONGEST)
+        .filter(it -> dictionaries.anyMatch(id -> it.tidings().leaseOf(id).isPresent()))
+        .isPresent();
+  }
+
+  private Optional<Reading> readingWithin(Duration time) {
+    return Optional.ofNullable(lastReading)
+        .filter(it -> scheduler.since(it.startNanos()).compareTo(time) <= 0);
+  }
+
   public HiddenStrings newHiddenStrings(DictionarySpec spec) {
     return new HiddenStrings(scheduler, erasures, leader, spec);
   }

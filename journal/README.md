@@ -87,6 +87,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Holding writers and readers to their memory](memory-budget.md)
 - [Workers](workers.md)
 - [Joined loads](joined-loads.md)
+- [Streams](streams.md)
 - [The gateway](gateway.md)
 - [The Spark connector](spark.md)
 - [Bitmaps and counts](counts.md)

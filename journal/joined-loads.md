@@ -49,8 +49,6 @@ The aim was 540 and 250. Eight times the cores gained little on five times the d
 A `Dictionary` used to fail once its name had gone to another. Now it opens the name again, from the leader, and the mark of each answer tells whose codes it has. A version's number doesn't, so `at(version)` never follows, and `at(mark)` does.
 Commands, workers and Spark compare identities between calls, so they use `fixed()`.
 
-## Not built
+## Since then
 
-- Calls in different processes are joined only through one gateway.
-- The Python package has no `get_or_assign`.
-- While the cluster is down, a call can wait for the batch before it and then for its own: a timeout each, in each stage.
+This code is now `SharedLoads`, and mostly runs on a node, for all clients at once: see [streams](streams.md).

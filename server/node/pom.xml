@@ -40,7 +40,6 @@
       <groupId>dev.permacode</groupId>
       <artifactId>permacode-client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

@@ -4,34 +4,39 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Works on one batch at a time, which is whatever came during the last. So a lone item waits for
- * nothing, and batches grow under backlog. It has no thread while it is idle.
+ * Works on one batch at a time, which is whatever came since the last. It has no thread while it is
+ * idle.
+ *
+ * <p>With a pace, it waits after each batch for as many items again, but only until the pace is up.
+ * So a lone caller waits for nothing, and callers that call in a loop go on as soon as all are
+ * back. Items that keep coming meanwhile make each batch larger than the last, until the pace holds
+ * them.
  */
 final class Batcher<T> {
   /** A batch that a pause or an outage held up says nothing of when its callers will be back. */
   private static final Duration LONGEST_LINGER = Duration.ofSeconds(1);
 
+  /** Without some wait after a slow batch, callers that call in a loop take turns in two halves. */
+  private static final int BATCH_TIME_PER_LINGER = 4;
+
   private final Scheduler scheduler;
   private final Consumer<List<T>> work;
-  private final double linger;
+  private final Duration pace;
   private final Signal arrived;
   private List<T> waiting = new ArrayList<>();
   private boolean busy;
+  private int expected;
 
-  /**
-   * The work must not throw.
-   *
-   * @param linger for what share of a batch's time it then waits for as many items to come again.
-   *     Without that, callers that call in a loop take turns in two halves.
-   */
-  Batcher(Scheduler scheduler, double linger, Consumer<List<T>> work) {
+  /** The work must not throw. */
+  Batcher(Scheduler scheduler, Duration pace, Consumer<List<T>> work) {
     this.scheduler = scheduler;
     this.work = work;
-    this.linger = linger;
+    this.pace = pace;
     this.arrived = new Signal(scheduler);
   }
 
@@ -41,9 +46,10 @@ final class Batcher<T> {
       wasIdle = waiting.addAll(items) && !busy;
       busy |= wasIdle;
     }
-    arrived.raise();
     if (wasIdle) {
       scheduler.execute(this::drain);
+    } else if (hasExpected()) {
+      arrived.raise();
     }
   }
 
@@ -51,15 +57,23 @@ final class Batcher<T> {
     for (List<T> batch = take(); !batch.isEmpty(); batch = take()) {
       long start = scheduler.nanoTime();
       work.accept(batch);
-      int expected = count() + batch.size();
-      long nanos = (long) (linger * (double) scheduler.since(start).toNanos());
-      arrived.await(
-          () -> count() >= expected, Duration.ofNanos(Math.min(nanos, LONGEST_LINGER.toNanos())));
+      if (!pace.isZero()) {
+        linger(batch.size(), scheduler.since(start));
+      }
     }
   }
 
-  private synchronized int count() {
-    return waiting.size();
+  private void linger(int answered, Duration taken) {
+    Duration least =
+        Collections.min(List.of(taken.dividedBy(BATCH_TIME_PER_LINGER), LONGEST_LINGER));
+    synchronized (this) {
+      expected = waiting.size() + answered;
+    }
+    arrived.await(this::hasExpected, Collections.max(List.of(least, pace.minus(taken))));
+  }
+
+  private synchronized boolean hasExpected() {
+    return waiting.size() >= expected;
   }
 
   private synchronized List<T> take() {

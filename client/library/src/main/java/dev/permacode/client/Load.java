@@ -116,6 +116,11 @@ public final class Load implements AutoCloseable {
     return base;
   }
 
+  /** After the commit: its own version, under this run's rule. */
+  Snapshot committedVersion() {
+    return base.movedOnTo(participation.committed().orElseThrow().lineage());
+  }
+
   /** The rule for values that this run applies, with its own reading. A rerun has its version's. */
   public Rule rule() {
     return base.rule();

@@ -3,6 +3,7 @@ package dev.permacode.client;
 import dev.permacode.client.read.Lookups;
 import dev.permacode.client.read.PageCache;
 import dev.permacode.client.routing.ClientContext;
+import dev.permacode.client.routing.JoinerChoice;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
@@ -38,6 +39,7 @@ final class Opened {
 
   final ShardMap shardMap;
   final Lookups lookups;
+  final JoinerChoice joiners;
   private final PageCache pages;
   private final Budget contributionsBudget;
   private volatile @Nullable InForce inForce;
@@ -45,6 +47,7 @@ final class Opened {
   Opened(ShardMap shardMap, PageCache pages) {
     this.shardMap = shardMap;
     this.pages = pages;
+    this.joiners = new JoinerChoice(shardMap);
     this.lookups = new Lookups(shardMap, Router.forReads(shardMap, READERS_GRUDGE), pages);
     this.contributionsBudget = shardMap.context.newSpoolBudget();
   }

@@ -7,6 +7,7 @@ import dev.permacode.client.values.Intake;
 import dev.permacode.client.values.ValueReader;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
@@ -124,6 +125,26 @@ public final class Snapshot {
   /** See {@link Lookups#forAudit}. */
   Snapshot forAudit() {
     return new Snapshot(shardMap, lookups.forAudit(), lineage, state, own);
+  }
+
+  DictionarySpec spec() {
+    return shardMap.spec;
+  }
+
+  Lineage lineage() {
+    return lineage;
+  }
+
+  /** Whether each cell that has a code in the earlier snapshot has the same one here. */
+  boolean continues(Snapshot earlier) {
+    return spec().id() == earlier.spec().id()
+        && lineage.contains(earlier.head)
+        && rule().id() == earlier.rule().id();
+  }
+
+  /** A later version of this history, read in the same way. */
+  Snapshot movedOnTo(Lineage later) {
+    return new Snapshot(shardMap, lookups, later, state, own);
   }
 
   Intake newIntake(boolean judged) {

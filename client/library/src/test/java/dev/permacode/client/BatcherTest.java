@@ -20,7 +20,7 @@ class BatcherTest {
               return super.nanoTime() + pausedNanos.get();
             }
           },
-          0.25,
+          Duration.ofMillis(250),
           this::work);
 
   private void work(List<String> batch) {

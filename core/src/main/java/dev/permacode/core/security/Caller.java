@@ -47,6 +47,9 @@ public interface Caller {
   /** For a request that has no effect but its answer. Reserving an answer implies it. */
   default void heedGivingUp() {}
 
+  /** For a request that will wait long, once its bytes count in a budget other than the port's. */
+  default void stopCountingRequest() {}
+
   /** False while the answers that have yet to leave take all the memory that it may have. */
   boolean hasRoomForAnswer();
 

@@ -210,6 +210,11 @@ final class Incoming extends Connection {
     }
 
     @Override
+    public void stopCountingRequest() {
+      requestShare.release();
+    }
+
+    @Override
     public boolean hasRoomForAnswer() {
       return otherReplies.hasRoom();
     }

@@ -60,7 +60,7 @@ final class RequestBudget {
     }
   }
 
-  /** One request's memory, to be released once. */
+  /** One request's memory. Only the first release counts. */
   final class Share {
     final int bytes;
 
@@ -68,6 +68,7 @@ final class RequestBudget {
     private final @Nullable Runnable whenGranted;
 
     private volatile boolean granted;
+    private boolean released;
 
     private Share(int bytes, @Nullable Runnable whenGranted) {
       this.bytes = bytes;
@@ -87,6 +88,10 @@ final class RequestBudget {
 
     void release() {
       synchronized (RequestBudget.this) {
+        if (released) {
+          return;
+        }
+        released = true;
         if (whenGranted == null) {
           smallBytes -= bytes;
         } else if (granted) {

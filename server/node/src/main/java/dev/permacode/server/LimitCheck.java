@@ -28,7 +28,10 @@ final class LimitCheck {
 
   private void checkDictionaries(Request<?> request) {
     switch (request) {
-      case CatalogRequest.Status _, CatalogRequest.ListDictionaries _, NodeRequest.Probe _ -> {}
+      case CatalogRequest.Status _,
+          CatalogRequest.ListDictionaries _,
+          NodeRequest.Probe _,
+          NodeRequest.AskJoiner _ -> {}
       case NodeRequest.Forward<?> forward -> check(forward.request());
       case NodeRequest.Bundle bundle -> bundle.stops().forEach(stop -> check(stop.request()));
       case CatalogRequest.Describe it when it.dictionary() == 0 ->

@@ -8,6 +8,7 @@ import dev.permacode.authority.Authority;
 import dev.permacode.consensus.RaftConsensus;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.CallRows;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Head;
@@ -159,6 +160,14 @@ class PermissionsTest {
         .isEqualTo(new NodeRequest.Forward<>(limited));
   }
 
+  @Test
+  void joinedCallsBearTheirOwnCredentialsNameWhateverTheyClaim() throws Exception {
+    Identity job = new Identity("job", Role.LOAD, Instant.MIN, Instant.MAX, Limits.NONE);
+    Request<?> admitted = Permissions.from(job, (Request<?>) sample(NodeRequest.Assign.class));
+
+    assertThat(((NodeRequest.Assign) admitted).terms().credential()).isEqualTo("job");
+  }
+
   private static Object sample(Class<?> type) throws ReflectiveOperationException {
     if (PLAIN_VALUES.containsKey(type)) {
       return PLAIN_VALUES.get(type);
@@ -167,6 +176,12 @@ class PermissionsTest {
           List.of((CatalogRequest.Report) sample(CatalogRequest.Report.class)), false);
     } else if (type == NodeRequest.Bundle.class) {
       return new NodeRequest.Bundle(List.of((NodeRequest.Stop) sample(NodeRequest.Stop.class)));
+    } else if (type == NodeRequest.Assign.class) {
+      return new NodeRequest.Assign(
+          1,
+          (NodeRequest.Assign.Terms) sample(NodeRequest.Assign.Terms.class),
+          List.of(),
+          List.of(CallRows.of(new Strings(), false)));
     } else if (type == NodeRequest.Decode.class) {
       return new NodeRequest.Decode(
           1, (Head) sample(Head.class), new int[1], new int[] {1}, PackedCodes.pack(new long[1]));

@@ -20,6 +20,7 @@ import dev.permacode.simulator.workload.PausedWriterDrill;
 import dev.permacode.simulator.workload.ScrubDrill;
 import dev.permacode.simulator.workload.SnapshotDrill;
 import dev.permacode.simulator.workload.StalledCommitDrill;
+import dev.permacode.simulator.workload.StreamDrill;
 import dev.permacode.simulator.workload.Workload;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.DiskSpeed;
@@ -202,6 +203,9 @@ final class Simulation {
     }
     if (chance.oneIn(4)) {
       AlterDrill.run(workload);
+    }
+    if (chance.oneIn(10)) {
+      StreamDrill.run(workload);
     }
     if (cluster.settings.witnessLasts() && chance.oneIn(3)) {
       HistoriesDrill.run(workload);

@@ -3,7 +3,7 @@ package dev.permacode.simulator;
 import dev.permacode.simulator.Plant.Edit;
 import java.util.List;
 
-/** Bugs in joined loads, in sealed versions, and in what follows a dictionary's name. */
+/** Bugs in sealed versions, and in what follows a dictionary's name. */
 final class DictionaryPlants {
   static final List<Plant> ALL =
       List.of(
@@ -19,14 +19,6 @@ final class DictionaryPlants {
               "sealed files are never reread",
               "test SealedVersionsTest filesThatRotOnEachVoterInTurnAreCopiedFromTheOthers",
               new Edit("consensus.ArchiveFiles", "!recheck(id) &&", "false &&")),
-          new Plant(
-              "joined calls are judged together",
-              "test GetOrAssignTest othersRowsDiluteNoCallsInvalidOnes",
-              new Edit("client.Assigner", "base.surelyAdmits(call.cells)", "true")),
-          new Plant(
-              "one call's refusal is given to all that it was joined with",
-              "test GetOrAssignTest aRefusedLoadIsSplit",
-              new Edit("client.Assigner", "joined.size() > 1", "false")),
           new Plant(
               "a version's number is taken for that of the dictionary's namesake",
               "test HousekeepingTest aKeptDictionaryFollowsItsNameAndAPinnedReaderDoesNot",

@@ -43,6 +43,7 @@ class PlantedBugTest {
   /** These name a scripted test, and the storms must catch them too. */
   private static final Set<String> ALSO_IN_STORMS =
       Set.of(
+          "joined calls are judged together",
           "R4 a miss is worked out once",
           "R4 an index that was found on disk proves a miss unchecked",
           "a restart puts the scrub off",
@@ -56,6 +57,7 @@ class PlantedBugTest {
             StoragePlants.ALL,
             LoadPlants.ALL,
             DictionaryPlants.ALL,
+            JoinerPlants.ALL,
             CatalogPlants.ALL,
             LogPlants.ALL,
             HealingPlants.ALL,

@@ -41,7 +41,8 @@ public final class Rights {
       READ  ONE     decodes NODE    Decode ReadLabels
       READ  ONE     decodes GATEWAY decode
       LOAD  NOTHING -       WORKER  Join End Cancel Fetch ReadBitmaps FinishOwn
-      LOAD  ONE     -       NODE    Begin Report Queue Survey Withdraw Offer Resolve Bundle
+      LOAD  ONE     -       NODE    Begin Report Queue Survey Withdraw Offer Resolve Bundle Assign
+      LOAD  NOTHING -       NODE    AskJoiner
       LOAD  ONE     -       GATEWAY load get_or_assign
       LOAD  ONE     -       WORKER  Deliver WriteCodes Encode Assemble ReadOwn ChooseOwn FailOwn
       LOAD  ONE     decodes WORKER  Decode

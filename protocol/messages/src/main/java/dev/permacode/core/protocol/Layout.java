@@ -39,6 +39,11 @@ public record Layout(
     return Arrays.copyOfRange(holders, shard * spec.replicas(), (shard + 1) * spec.replicas());
   }
 
+  /** The nodes that may join its get-or-assign calls, the preferred first. */
+  public int[] joiners() {
+    return holdersOf(Math.floorMod(spec.id(), spec.shards()));
+  }
+
   public boolean holds(int node, int shard) {
     for (int replica = 0; replica < spec.replicas(); replica++) {
       if (holders[shard * spec.replicas() + replica] == node) {

@@ -25,6 +25,9 @@ final class HeapBudget {
   /** For loads' {@link Allowance}s. They can neither spill nor wait, so they have first call. */
   final Budget pieces;
 
+  /** For the get-or-assign calls that wait here. A large load must not turn a stream away. */
+  final Budget joinedCalls;
+
   final Work searches = new Work();
   final Work merges = new Work();
 
@@ -41,6 +44,7 @@ final class HeapBudget {
     this.whole = new Budget(heapBytes / 16 * 10 - tables);
     this.candidates = whole.part(heapBytes / 5);
     this.pieces = whole.partWithFirstCall(Math.max(LEAST_PIECE_MEMORY, heapBytes / 2));
+    this.joinedCalls = whole.partWithFirstCall(heapBytes / 8);
     this.freed = new Signal(scheduler);
   }
 

@@ -65,11 +65,11 @@ public final class Checker {
       int inherited =
           history == 0 ? 0 : rules.checkRestore(restores.get(history - 1), ledgers.getLast());
       rules.checkResumptions(only(Resumed.class, operations), inherited);
+      Sightings sightings = new Sightings(ledger, operations);
       var earliestCommits =
-          new LoadRules(ledger, findings, only(Event.Assigned.class, operations))
+          new LoadRules(ledger, findings, sightings, only(Event.Assigned.class, operations))
               .check(only(Load.class, operations), only(Altering.class, operations), inherited);
       operations.forEach(new ReadRules(ledger, findings)::check);
-      Sightings sightings = new Sightings(ledger, operations);
       new TimeRules(sightings, findings).check(operations, earliestCommits);
       ledgers.add(ledger);
       soFar.addAll(operations);

@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class LoadRules {
   private final Ledger ledger;
   private final Findings findings;
+  private final Sightings sightings;
   private final List<Event.Assigned> assigns;
   private final Map<Long, Long> earliestCommitMicros = new HashMap<>();
 
-  LoadRules(Ledger ledger, Findings findings, List<Event.Assigned> assigns) {
+  LoadRules(Ledger ledger, Findings findings, Sightings sightings, List<Event.Assigned> assigns) {
+    this.sightings = sightings;
     this.assigns = assigns;
     this.ledger = ledger;
     this.findings = findings;
@@ -122,7 +124,7 @@ final class LoadRules {
   private void checkJoined(Version version) {
     List<Event.Assigned> calls =
         assigns.stream()
-            .filter(it -> it.version() == version.number() || it.outcome() == Outcome.UNKNOWN)
+            .filter(it -> mayBeIn(it, version))
             .filter(it -> ledger.holdsAll(it.values(), version.number()))
             .toList();
     Set<String> added = Set.of();
@@ -134,6 +136,18 @@ final class LoadRules {
     } else if (added.size() != version.added()) {
       findings.add(Rule.WHOLE, version, "is not the new strings of calls that may have committed");
     }
+  }
+
+  /**
+   * If a joiner's answer is lost, the call is repeated, and may be answered from a later version.
+   */
+  private boolean mayBeIn(Event.Assigned call, Version version) {
+    boolean beganInTime =
+        sightings
+            .highestBefore(call.call().startMicros())
+            .filter(seen -> seen.version() >= version.number())
+            .isEmpty();
+    return beganInTime && (call.version() >= version.number() || call.outcome() == Outcome.UNKNOWN);
   }
 
   private static boolean mayHaveCommitted(Load run) {

@@ -142,7 +142,21 @@ class CheckerTest {
         new Plant(
             WHOLE, "joined", new Event.Assigned(at(10), strings("bx"), UNKNOWN, -1, List.of())),
         new Plant(
-            WHOLE, "joined", new Event.Assigned(at(10), strings("ab"), REFUSED, -1, List.of())));
+            WHOLE, "joined", new Event.Assigned(at(10), strings("ab"), REFUSED, -1, List.of())),
+        new Plant(
+            WHOLE,
+            "joined",
+            new Event.Assigned(at(900), strings("ab"), COMMITTED, 2, codes("12"))));
+  }
+
+  @Test
+  void aCallThatWasRepeatedMayBeAnsweredFromALaterVersion(@TempDir Path folder) throws IOException {
+    Map<String, Event> events = joinedRecord();
+    events.put(
+        "joined",
+        new Event.Assigned(
+            new Call("d", 0, "test", 10, 900), strings("ab"), COMMITTED, 2, codes("12")));
+    assertPasses(events, folder);
   }
 
   @ParameterizedTest

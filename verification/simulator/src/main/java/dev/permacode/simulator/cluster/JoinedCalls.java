@@ -15,16 +15,19 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which get-or-assign calls a run is of: those of its process whose strings it has all
- * offered. A version with part of a call, or with one that was refused, so has more than the model
- * expects.
+ * Tells which get-or-assign calls a run is of: those that have reached its process, and whose
+ * strings it has all offered. A version with part of a call, or with one that was refused, so has
+ * more than the model expects.
  */
 public final class JoinedCalls {
   /** One call's rows. */
   public static final class Call {
     private final SimProcess caller;
     private final List<String> values;
+    private final Set<SimProcess> loaders = new HashSet<>();
+    private boolean isRefused;
     private boolean joined;
+    private boolean joinedWithAnotherClients;
 
     private Call(SimProcess caller, List<@Nullable String> rows) {
       this.caller = caller;
@@ -34,27 +37,49 @@ public final class JoinedCalls {
     public boolean wasJoined() {
       return joined;
     }
+
+    public boolean wasJoinedWithAnotherClients() {
+      return joinedWithAnotherClients;
+    }
+
+    public boolean wasCommittedByTwoProcesses() {
+      return loaders.size() > 1;
+    }
   }
 
-  private record Run(SimProcess caller, Set<String> offered) {}
+  private record Run(SimProcess writer, Set<String> offered) {}
 
-  private final Set<SimProcess> callers = new HashSet<>();
+  /** By process, the callers whose calls it may load: itself, or those that have sent it some. */
+  private final Map<SimProcess, Set<SimProcess>> callersOf = new HashMap<>();
+
+  private final Set<Long> requests = new HashSet<>();
+
+  /** A joiner can't take back a copy of a request that the network made, and TCP makes none. */
+  private final Set<SimProcess> echoed = new HashSet<>();
+
   private final List<Call> calls = new ArrayList<>();
   private final Map<Long, Run> runs = new HashMap<>();
 
   public Call give(SimProcess caller, List<@Nullable String> rows) {
-    callers.add(caller);
+    callersOf.computeIfAbsent(caller, _ -> new HashSet<>()).add(caller);
     calls.add(new Call(caller, rows));
     return calls.getLast();
   }
 
   /** Its caller was told for certain that it committed nothing. */
   public void refuse(Call call) {
-    calls.remove(call);
+    call.isRefused = true;
+  }
+
+  void note(SimProcess from, SimProcess joiner, NodeRequest.Assign request) {
+    callersOf.computeIfAbsent(joiner, _ -> new HashSet<>()).add(from);
+    if (!requests.add(request.id())) {
+      echoed.add(from);
+    }
   }
 
   void note(SimProcess from, NodeRequest.Offer offer) {
-    if (callers.contains(from)) {
+    if (callersOf.containsKey(from)) {
       Run run = runs.computeIfAbsent(offer.run(), _ -> new Run(from, new HashSet<>()));
       for (NodeRequest.Piece piece : offer.pieces()) {
         Strings strings = PackedBlock.unpack(piece.strings());
@@ -70,15 +95,21 @@ public final class JoinedCalls {
   }
 
   private Ledger.Input inputOf(Run run, String loadId) {
+    Set<SimProcess> callers = callersOf.getOrDefault(run.writer, Set.of());
     List<Call> joined =
         calls.stream()
-            .filter(call -> call.caller.equals(run.caller) && run.offered.containsAll(call.values))
+            .filter(call -> !call.isRefused || echoed.contains(call.caller))
+            .filter(call -> callers.contains(call.caller) && run.offered.containsAll(call.values))
+            .filter(call -> !call.values.isEmpty())
             .toList();
     List<@Nullable String> rows = new ArrayList<>();
     for (Call call : joined) {
       call.joined |= joined.size() > 1;
+      call.joinedWithAnotherClients |=
+          joined.stream().anyMatch(it -> !it.caller.equals(call.caller));
+      call.loaders.add(run.writer);
       rows.addAll(call.values);
     }
-    return new Ledger.Input(run.caller.name(), loadId, 0, 1, rows);
+    return new Ledger.Input(run.writer.name(), loadId, 0, 1, rows);
   }
 }

@@ -136,6 +136,8 @@ public final class Truth implements Observer {
     askers.add(from);
     if (request instanceof NodeRequest.Offer offer) {
       joined.note(from, offer);
+    } else if (request instanceof NodeRequest.Assign calls) {
+      joined.note(from, to, calls);
     }
     // A voter that passes a report on is not its writer.
     if (request instanceof CatalogRequest.Report report && inputByWriter.containsKey(from.name())) {
@@ -233,15 +235,15 @@ public final class Truth implements Observer {
         commit,
         Arrays.stream(commit.runs())
             .filter(run -> !crewRuns.contains(run))
-            .mapToObj(run -> joined.inputOf(run, recorded.loadId()).orElseGet(() -> inputOf(run)))
+            .mapToObj(run -> inputOf(run, recorded.loadId()))
             .toList());
   }
 
-  private Ledger.Input inputOf(long run) {
-    Ledger.Input input = inputByRun.get(run);
-    if (input == null) {
-      throw new Violation("WholeLoads", "a version has a run that no writer reported");
-    }
-    return input;
+  /** A joiner also passes on other writers' offers, as a relay, so their own word comes first. */
+  private Ledger.Input inputOf(long run, String loadId) {
+    return Optional.ofNullable(inputByRun.get(run))
+        .or(() -> joined.inputOf(run, loadId))
+        .orElseThrow(
+            () -> new Violation("WholeLoads", "a version has a run that no writer reported"));
   }
 }

@@ -39,7 +39,7 @@ final class Ambushes implements Observer {
   private static final List<String> REQUESTS =
       List.of(
           "Begin", "Offer", "Report", "Stage", "Copy", "Rebase", "Rebase", "Resolve", "Salvage",
-          "Prove", "Latest");
+          "Prove", "Latest", "Assign");
   private static final List<String> COMMANDS = List.of("Commit", "Commit", "Commit", "Place");
   private static final List<String> OPERATIONS =
       List.of("create", "write", "sync", "rename", "delete", "read");

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A service whose threads get or assign codes at the same time, so that their loads are joined. */
+/** A producer whose threads get or assign codes at about the same time as other producers'. */
 final class AssignJob extends OperatorJob {
   private final List<List<@Nullable String>> unanswered = new ArrayList<>();
 
@@ -34,7 +34,7 @@ final class AssignJob extends OperatorJob {
   }
 
   private void assign(SimProcess service, Dictionary dictionary, List<@Nullable String> rows) {
-    service.sleep(chance.millis(1, 20));
+    service.sleep(chance.millis(1, chance.pickOf(20, 600)));
     JoinedCalls.Call call = cluster.truth.joined.give(service, rows);
     try {
       Assigned answer = dictionary.getOrAssign(Strings.of(rows));
@@ -43,6 +43,10 @@ final class AssignJob extends OperatorJob {
         throw new Violation("WholeLoads", service.name() + " was assigned no code for a value");
       }
       cluster.coverage.reachIf(call.wasJoined(), Case.CALLS_JOINED);
+      cluster.coverage.reachIf(
+          call.wasJoinedWithAnotherClients(), Case.CALLS_OF_TWO_CLIENTS_JOINED);
+      cluster.coverage.reachIf(
+          call.wasCommittedByTwoProcesses(), Case.CALL_COMMITTED_BY_TWO_JOINERS);
       unanswered.remove(rows);
     } catch (PermacodeException failure) {
       workload.tolerate(service, failure);

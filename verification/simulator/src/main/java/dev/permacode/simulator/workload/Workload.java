@@ -89,7 +89,11 @@ public final class Workload {
       cluster.world.after(delay, newJob()::start);
     }
     if (chance.oneIn(3)) {
-      start(new AssignJob(this), span);
+      Duration delay = chance.within(span);
+      for (int producers = chance.between(1, 3); producers > 0; producers--) {
+        operations.add(new AssignJob(this));
+        operations.getLast().launch(delay);
+      }
     }
     for (int readers = chance.between(1, 2); readers > 0; readers--) {
       new Reader(this).readFor(span.plusSeconds(2));

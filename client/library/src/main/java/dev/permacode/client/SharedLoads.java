@@ -1,0 +1,302 @@
+package dev.permacode.client;
+
+import dev.permacode.client.KnownCalls.Known;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.security.Identity;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Ruling;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers get-or-assign calls with as few loads as it can, as an ordinary writer. It runs at a
+ * joiner, and in a client for the calls that no joiner takes. A call passes through these stages,
+ * each of which works on one batch at a time:
+ *
+ * <ul>
+ *   <li><b>Lookups</b> answer the calls that have no new value. While a stream is loading, the
+ *       catalog's "latest" mostly waits for the witness, so they read the last load's version.
+ *   <li><b>Confirmations</b> then ask for the latest version, for the calls that were known in that
+ *       older one: the name, the rule or the history may have changed since.
+ *   <li><b>Loads</b> take the rest. A call that might be refused is left out, to be loaded alone,
+ *       and a load that is refused all the same is run again in halves.
+ * </ul>
+ */
+final class SharedLoads {
+  /** Four loads a second take a third of the cores of loads back to back (journal/streams.md). */
+  private static final Duration LOAD_PACE = Duration.ofMillis(250);
+
+  private static final Duration LOOKUP_PACE = Duration.ofMillis(20);
+  private static final Duration STREAM_ENDS_AFTER = Duration.ofSeconds(1);
+
+  /** Of the calls in one load, unless it has only one. */
+  static final int MOST_WEIGHT = 8 << 20;
+
+  /** How much higher than the last load's the share of new rows may be, without a refusal. */
+  private static final double MARGIN_FOR_NEW_ROWS = 1.25;
+
+  private record LastLoad(Snapshot version, Deadline recent) {}
+
+  private final Scheduler scheduler;
+  private final Dictionary dictionary;
+  private final Reading reading;
+  private final Optional<Identity> caller;
+  private final Batcher<AssignCall> lookups;
+  private final Batcher<Known> confirmations;
+  private final Batcher<AssignCall> loads;
+
+  /** Takes the calls that are to be loaded alone, so that bad rows hold up no good ones. */
+  private final Consumer<List<AssignCall>> alone;
+
+  /** Null unless several calls shared it. */
+  private volatile @Nullable LastLoad lastLoad;
+
+  private volatile double shareOfNewRows = 1;
+
+  private SharedLoads(
+      Scheduler scheduler,
+      Dictionary dictionary,
+      Reading reading,
+      Optional<Identity> caller,
+      @Nullable Consumer<List<AssignCall>> handBack) {
+    this.scheduler = scheduler;
+    this.dictionary = dictionary;
+    this.reading = reading;
+    this.caller = caller;
+    this.lookups = new Batcher<>(scheduler, LOOKUP_PACE, this::lookUpOrFail);
+    this.confirmations = new Batcher<>(scheduler, Duration.ZERO, this::confirm);
+    this.loads = new Batcher<>(scheduler, LOAD_PACE, calls -> loadInTurn(List.of(calls)));
+    this.alone =
+        handBack != null
+            ? handBack
+            : new Batcher<AssignCall>(
+                    scheduler,
+                    Duration.ZERO,
+                    calls -> loadInTurn(calls.stream().map(List::of).toList()))
+                ::add;
+  }
+
+  static SharedLoads inClient(
+      Scheduler scheduler, Dictionary dictionary, Reading reading, Optional<Identity> caller) {
+    return new SharedLoads(scheduler, dictionary, reading, caller, null);
+  }
+
+  static SharedLoads atJoiner(
+      Scheduler scheduler,
+      Dictionary dictionary,
+      Reading reading,
+      Identity caller,
+      Consumer<List<AssignCall>> handBack) {
+    return new SharedLoads(scheduler, dictionary, reading, Optional.of(caller), handBack);
+  }
+
+  void add(List<AssignCall> calls) {
+    lookups.add(calls);
+  }
+
+  private void lookUpOrFail(List<AssignCall> calls) {
+    LastLoad last = lastLoad;
+    boolean isStreaming = last != null && !last.recent.passed();
+    try {
+      Snapshot version = last != null && isStreaming ? last.version : latest();
+      Map<AssignCall, Known> known = KnownCalls.among(calls, version);
+      if (isStreaming) {
+        confirmations.add(List.copyOf(known.values()));
+      } else {
+        known.values().forEach(each -> answer(each, version));
+      }
+      loads.add(calls.stream().filter(call -> !known.containsKey(call)).toList());
+    } catch (RuntimeException | Error failure) {
+      if (isStreaming) {
+        startAfresh(calls);
+      } else {
+        fail(calls, failure);
+      }
+    }
+  }
+
+  private Snapshot latest() {
+    Snapshot plain = dictionary.latest();
+    if (plain.rule().with(reading).kind() != plain.rule().kind()) {
+      caller.ifPresent(plain::requireRightToSurvey);
+    }
+    return plain.reading(reading);
+  }
+
+  private void startAfresh(List<AssignCall> calls) {
+    lastLoad = null;
+    lookups.add(calls);
+  }
+
+  private void confirm(List<Known> known) {
+    try {
+      Snapshot latest = latest();
+      for (Known each : known) {
+        if (latest.continues(each.version())) {
+          answer(each, latest);
+        } else {
+          startAfresh(List.of(each.call()));
+        }
+      }
+    } catch (RuntimeException | Error failure) {
+      fail(known.stream().map(Known::call).toList(), failure);
+    }
+  }
+
+  private void answer(Known known, Snapshot latest) {
+    if (known.call().mayUse(latest)) {
+      known.call().complete(known.codes(), known.invalid(), latest);
+    } else {
+      alone.accept(List.of(known.call()));
+    }
+  }
+
+  /** If the cluster fails one load, the rest are not tried, since each could take a timeout. */
+  private void loadInTurn(List<List<AssignCall>> batches) {
+    Deque<List<AssignCall>> waiting = new ArrayDeque<>(batches);
+    while (!waiting.isEmpty()) {
+      Optional<Throwable> failure = loadFirst(waiting);
+      if (failure.isPresent()) {
+        Throwable cause = failure.get();
+        boolean mayBeNoRefusal =
+            !(cause instanceof PermacodeException known) || known.kind() == Kind.OUTCOME_UNKNOWN;
+        Throwable untried =
+            mayBeNoRefusal
+                ? new PermacodeException(Kind.UNAVAILABLE, AssignCall.reasonOf(cause), cause)
+                : cause;
+        waiting.forEach(calls -> fail(calls, untried));
+        return;
+      }
+    }
+  }
+
+  /**
+   * Answers each call of the first batch, passes it on, or puts it back. Returns a failure that is
+   * not about their rows.
+   */
+  private Optional<Throwable> loadFirst(Deque<List<AssignCall>> waiting) {
+    List<AssignCall> joined = waiting.remove();
+    LoadOptions options = new LoadOptions(dictionary.randomLoadId(), 0, 1, true, 0, reading);
+    Optional<Rule> judgedBy = Optional.empty();
+    try (Load load = dictionary.begin(options)) {
+      judgedBy = Optional.of(load.rule());
+      int fitting = countFitting(joined, load.rule());
+      if (fitting < joined.size()) {
+        waiting.addFirst(joined.subList(fitting, joined.size()));
+        joined = joined.subList(0, fitting);
+      }
+      joined = withoutTheSuspect(joined, load.base());
+      if (!joined.isEmpty()) {
+        commit(load, joined);
+      }
+      return Optional.empty();
+    } catch (RuntimeException | Error failure) {
+      Kind kind = failure instanceof PermacodeException known ? known.kind() : Kind.OUTCOME_UNKNOWN;
+      if (kind != Kind.INVALID) {
+        fail(joined, kind == Kind.OUTCOME_UNKNOWN ? AssignCall.outcomeUnknown(failure) : failure);
+        return Optional.of(failure);
+      } else if (Ruling.RIVAL_IS_UNREAD.equals(failure.getMessage())) {
+        joined.forEach(this::retryInTime);
+      } else if (judgedBy.filter(this::wasAltered).isPresent()) {
+        startAfresh(joined);
+      } else if (joined.size() > 1) {
+        waiting.addFirst(joined.subList(joined.size() / 2, joined.size()));
+        waiting.addFirst(joined.subList(0, joined.size() / 2));
+      } else {
+        fail(joined, failure);
+      }
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Without this cut, a stream above the rule's limit on new strings would have each load halved.
+   */
+  private int countFitting(List<AssignCall> calls, Rule rule) {
+    double newPerRow = Math.min(1, shareOfNewRows * MARGIN_FOR_NEW_ROWS);
+    long rows = 0;
+    long weight = 0;
+    for (int count = 0; count < calls.size(); count++) {
+      rows += calls.get(count).cells.count();
+      weight += calls.get(count).weight();
+      if (count > 0 && (weight > MOST_WEIGHT || rows * newPerRow > rule.maxNew())) {
+        return count;
+      }
+    }
+    return calls.size();
+  }
+
+  private void retryInTime(AssignCall call) {
+    if (call.toRetry.passed()) {
+      call.fail(PermacodeException.unavailable(Ruling.RIVAL_IS_UNREAD));
+    } else {
+      startAfresh(List.of(call));
+    }
+  }
+
+  /** An alter fails open loads, whatever their rows. In doubt, a new lookup finds the failure. */
+  private boolean wasAltered(Rule old) {
+    try {
+      return dictionary.rule().id() != old.id();
+    } catch (PermacodeException unknown) {
+      return true;
+    }
+  }
+
+  private List<AssignCall> withoutTheSuspect(List<AssignCall> calls, Snapshot base) {
+    List<AssignCall> admitted = new ArrayList<>();
+    List<AssignCall> suspect = new ArrayList<>();
+    for (AssignCall call : calls) {
+      boolean mayJoin = call.mayUse(base) && (calls.size() == 1 || isSurelyAdmitted(call, base));
+      (mayJoin ? admitted : suspect).add(call);
+    }
+    alone.accept(suspect);
+    return admitted;
+  }
+
+  private static boolean isSurelyAdmitted(AssignCall call, Snapshot base) {
+    try {
+      return base.surelyAdmits(call.rowsUnder(base).cells());
+    } catch (PermacodeException unreadable) {
+      unreadable.rethrowUnless(Kind.INVALID);
+      return false;
+    }
+  }
+
+  private void commit(Load load, List<AssignCall> calls) {
+    RowStream stream = load.newStream();
+    long[] invalid = new long[calls.size()];
+    for (int i = 0; i < calls.size(); i++) {
+      AssignCall.Rows rows = calls.get(i).rowsUnder(load.base());
+      long before = stream.invalid();
+      stream.add(rows.cells());
+      invalid[i] = rows.nulled() + stream.invalid() - before;
+    }
+    stream.end();
+    LoadResult result = load.commit();
+    Snapshot version = load.committedVersion();
+    shareOfNewRows = (double) result.added() / Math.max(1, result.rows());
+    lastLoad =
+        calls.size() > 1 ? new LastLoad(version, new Deadline(scheduler, STREAM_ENDS_AFTER)) : null;
+    for (int i = 0; i < calls.size(); i++) {
+      Codes codes = stream.nextCodes(calls.get(i).cells.count());
+      calls.get(i).complete(codes, invalid[i], version);
+    }
+  }
+
+  private static void fail(List<AssignCall> calls, Throwable failure) {
+    calls.forEach(call -> call.fail(failure));
+  }
+}

@@ -1,0 +1,39 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in how get-or-assign calls are joined. */
+final class JoinerPlants {
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "joined calls are judged together",
+              "test GetOrAssignTest othersRowsDiluteNoCallsInvalidOnes",
+              new Edit("client.SharedLoads", "isSurelyAdmitted(call, base)", "true")),
+          new Plant(
+              "one call's refusal is given to all that it was joined with",
+              "test GetOrAssignTest ofTwoCallsWithRivalSpellingsTheFirstIsLetIn",
+              new Edit("client.SharedLoads", "joined.size() > 1", "false")),
+          new Plant(
+              "a call whose answer was lost is told that it committed nothing",
+              "test JoinerTest afterALostAnswerNoFailureSaysThatNothingWasCommitted",
+              new Edit("client.JoinerLink", "calls.forEach(AssignCall::noteLostTry);", "")),
+          new Plant(
+              "a joiner ignores the versions that its caller has seen",
+              "test JoinerTest aCallerThatHasSeenALostVersionGetsNoCodes",
+              new Edit("client.Joiner", "request.seen()", "List.of()")),
+          new Plant(
+              "known values are answered under the last load's rule",
+              "test JoinerTest knownValuesAreNotAnsweredUnderARuleThatHasJustBeenAltered",
+              new Edit("client.SharedLoads", "latest.continues(each.version())", "true")),
+          new Plant(
+              "a joiner goes on under any name",
+              "test JoinerTest knownValuesAreNotAnsweredByADictionaryThatHasJustLostItsName",
+              new Edit("client.Joiner", "requiring(terms.name())", "requiring(\"\")")),
+          new Plant(
+              "a joiner answers from the version before its load",
+              new Edit("client.SharedLoads", "load.committedVersion()", "load.base()")));
+
+  private JoinerPlants() {}
+}

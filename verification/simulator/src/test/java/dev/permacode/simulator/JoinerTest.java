@@ -1,0 +1,299 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Assigned;
+import dev.permacode.client.Assigner;
+import dev.permacode.client.Dictionary;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.AssignedCalls;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Request;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.cluster.Wiretap;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Separate clients' calls meet on one node, and fare as they would in their own clients. */
+class JoinerTest extends ScriptedCluster {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final List<String> askedToJoin = new ArrayList<>();
+  private final List<String> writers = new ArrayList<>();
+  private final List<String> spilledBy = new ArrayList<>();
+  private final List<CompletableFuture<Assigned>> answers = new ArrayList<>();
+  private Duration slowest = Duration.ZERO;
+  private int busyAnswers;
+  private int ids;
+
+  /** A client of its own. */
+  private final class Producer {
+    final Scene.Client client = scene.new Client();
+    final Dictionary dictionary = client.open();
+
+    CompletableFuture<Assigned> start(List<String> rows) {
+      long start = scene.world.nanos();
+      return client
+          .start(_ -> dictionary.getOrAssign(Strings.of(rows)))
+          .whenComplete((_, _) -> noteTime(scene.since(start)));
+    }
+
+    CompletableFuture<Assigned> call(String... rows) {
+      return scene.finish(start(List.of(rows)));
+    }
+  }
+
+  JoinerTest() {
+    super(new Scene(1, 3, 4, 16 << 20));
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+
+            if (request instanceof NodeRequest.Assign) {
+              askedToJoin.add(to.name());
+            } else if (request instanceof CatalogRequest.Begin) {
+              writers.add(from.name());
+            }
+          }
+
+          @Override
+          public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
+            busyAnswers += reply instanceof AssignedCalls calls && calls.isBusy() ? 1 : 0;
+          }
+
+          @Override
+          public void disk(SimProcess process, String operation, String file) {
+            if (file.contains("spool")) {
+              spilledBy.add(process.name());
+            }
+          }
+        });
+  }
+
+  private void noteTime(Duration taken) {
+    slowest = taken.compareTo(slowest) > 0 ? taken : slowest;
+  }
+
+  private List<Producer> producers(int count) {
+    return Stream.generate(Producer::new).limit(count).toList();
+  }
+
+  private List<String> fresh(int count) {
+    return IntStream.range(0, count).mapToObj(_ -> Integer.toString(++ids)).toList();
+  }
+
+  /** The producers take turns to start a call every 5 ms, and wait for no answer. */
+  private void stream(List<Producer> producers, Duration time) {
+    for (int call = 0; call < time.toMillis() / 5; call++) {
+      answers.add(producers.get(call % producers.size()).start(fresh(2)));
+      scene.world.runFor(Duration.ofMillis(5));
+    }
+  }
+
+  private void assertAllAnswered() {
+    answers.forEach(answer -> assertThat(scene.finish(answer)).isCompleted());
+    assertThat(size()).isEqualTo(ids);
+  }
+
+  private long size() {
+    return call(it -> it.dictionary(IDS).latest().size());
+  }
+
+  private long version() {
+    return call(it -> it.dictionary(IDS).latest().version());
+  }
+
+  private Host joiner() {
+    Dictionary dictionary = new Producer().dictionary;
+    int node = dictionary.topology().layout(dictionary.id()).joiners()[0];
+    return cluster.host(dictionary.topology().member(node).address().host()).orElseThrow();
+  }
+
+  private static Kind kindOf(CompletableFuture<?> failed) {
+    assertThat(failed).isCompletedExceptionally();
+    return ((PermacodeException) failed.exceptionNow()).kind();
+  }
+
+  @Test
+  void aStreamOfManyClientsTakesAFewVersionsASecond() {
+    List<Producer> producers = producers(10);
+    stream(producers, SECOND.multipliedBy(3));
+    long before = version();
+    stream(producers, SECOND.multipliedBy(2));
+
+    assertAllAnswered();
+    assertThat(version() - before).isBetween(7L, 12L);
+    assertThat(writers).containsOnly(joiner().process().name());
+    assertThat(slowest).isLessThan(SECOND.dividedBy(2));
+  }
+
+  @Test
+  void aLoneCallerDoesNotWaitForThePace() {
+    Producer lone = new Producer();
+    for (int call = 0; call < 10; call++) {
+      writers.clear();
+      CompletableFuture<Assigned> answer = lone.start(fresh(1));
+      scene.world.runFor(Duration.ofMillis(50));
+      assertThat(writers).isNotEmpty();
+      assertThat(scene.finish(answer)).isCompleted();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dies", "pauses", "is cut off from the other nodes"})
+  void callsGoOnWhenTheJoinerFailsAndReturnToItAfterwards(String fault) {
+    List<Producer> producers = producers(3);
+    Host joiner = joiner();
+    stream(producers, SECOND);
+    switch (fault) {
+      case "dies" -> joiner.losePower();
+      case "pauses" -> joiner.process().pause();
+      default ->
+          cluster.hosts().stream()
+              .filter(other -> !other.equals(joiner))
+              .forEach(
+                  other -> {
+                    cluster.network.cut(joiner.name(), other.name());
+                    cluster.network.cut(other.name(), joiner.name());
+                  });
+    }
+    stream(producers, SECOND.multipliedBy(5));
+    assertAllAnswered();
+    assertThat(slowest).as("well within any timeout").isLessThan(SECOND.multipliedBy(8));
+
+    joiner.process().resume();
+    joiner.startIfDown();
+    cluster.network.mendAll();
+    scene.awaitStatus(status -> status.nodes().stream().allMatch(ClusterStatus.NodeStatus::up));
+    stream(producers, SECOND.multipliedBy(3));
+    askedToJoin.clear();
+    stream(producers, SECOND.dividedBy(2));
+    assertAllAnswered();
+    assertThat(askedToJoin).containsOnly(joiner.process().name());
+  }
+
+  @Test
+  void aRequestThatIsLostIsSentAgain() {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    cluster.network.setDetainer(
+        (request, _, _) -> Wiretap.kindOf(request).equals("Assign") && isFirst.getAndSet(false));
+
+    assertThat(new Producer().call("ann")).isCompleted();
+    assertThat(slowest).isLessThan(SECOND.multipliedBy(3));
+  }
+
+  @Test
+  void afterALostAnswerNoFailureSaysThatNothingWasCommitted() {
+    cluster.network.setDetainer(
+        (request, isReply, _) -> isReply && Wiretap.kindOf(request).equals("Assign"));
+    CompletableFuture<Assigned> answer = new Producer().start(List.of("ann"));
+    scene.world.runFor(SECOND);
+    assertThat(size()).isEqualTo(1);
+    cluster.hosts().forEach(Host::losePower);
+
+    assertThat(kindOf(scene.finish(answer))).isEqualTo(Kind.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aFullJoinerKeepsItsCallersWaitingAndSpillsNothing() {
+    for (Producer producer : producers(12)) {
+      answers.add(producer.start(fresh(9_000)));
+    }
+
+    assertAllAnswered();
+    assertThat(busyAnswers).isPositive();
+    assertThat(askedToJoin).containsOnly(joiner().process().name());
+    assertThat(spilledBy).isEmpty();
+  }
+
+  @Test
+  void aStreamAboveTheLimitOnNewStringsIsCutAndNotRefused() {
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(20)));
+    long before = version();
+    writers.clear();
+    stream(producers(4), SECOND.multipliedBy(2));
+
+    assertAllAnswered();
+    assertThat(writers).hasSizeLessThanOrEqualTo((int) (version() - before) + 2);
+  }
+
+  @Test
+  void knownValuesAreNotAnsweredUnderARuleThatHasJustBeenAltered() {
+    List<Producer> producers = producers(4);
+    assertThat(producers.getFirst().call("0")).isCompleted();
+    stream(producers, SECOND);
+    answers.forEach(answer -> assertThat(scene.finish(answer)).isCompleted());
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withNulls(List.of("0"))));
+
+    assertThat(producers.getFirst().call("0").resultNow().codes().has(0)).isFalse();
+  }
+
+  @Test
+  void knownValuesAreNotAnsweredByADictionaryThatHasJustLostItsName() {
+    List<Producer> producers = producers(4);
+    create("next");
+    String next = call(it -> it.dictionary("next").identity());
+    stream(producers, SECOND);
+    answers.forEach(answer -> assertThat(scene.finish(answer)).isCompleted());
+    call(
+        it -> {
+          it.rename(IDS, "old");
+          it.rename("next", IDS);
+          return true;
+        });
+
+    assertThat(producers.getFirst().call("1").resultNow().mark().dictionary()).isEqualTo(next);
+  }
+
+  @Test
+  void aCallerThatHasSeenALostVersionGetsNoCodes() {
+    Producer producer = new Producer();
+    assertThat(producer.call("kept")).isCompleted();
+    List<Drive.Image> backup = scene.copyDisks();
+    assertThat(producer.call("lost")).isCompleted();
+    restore(backup);
+
+    assertThat(kindOf(producer.call("kept"))).isEqualTo(Kind.HALTED);
+    assertThat(kindOf(producer.call("new"))).isEqualTo(Kind.HALTED);
+    assertThat(size()).isEqualTo(1);
+  }
+
+  @Test
+  void aStreamMayHaveInvalidIdsBecomeNulls() {
+    call(it -> it.dictionary(IDS).load(Strings.of(List.of("'7'"))));
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    Producer producer = new Producer();
+    Assigner lenient = producer.dictionary.newAssigner(Reading.DEFAULT, Assigner.OnInvalid.NULL);
+    Strings rows = Strings.of(List.of("junk", "8", "1".repeat(Strings.MAX_VALUE_BYTES), "7"));
+
+    Assigned answer = producer.client.call(_ -> lenient.getOrAssign(rows));
+    long version = version();
+    Assigned onlyJunk = producer.client.call(_ -> lenient.getOrAssign(Strings.of(List.of("x"))));
+
+    assertThat(answer.invalid()).isEqualTo(2);
+    assertThat(answer.codes().gaps()).isEqualTo(2);
+    assertThat(List.of(answer.codes().get(1), answer.codes().get(3))).containsExactly(2L, 1L);
+    assertThat(onlyJunk.invalid()).isEqualTo(1);
+    assertThat(version()).isEqualTo(version);
+    assertThat(kindOf(producer.call("junk"))).isEqualTo(Kind.INVALID);
+  }
+}

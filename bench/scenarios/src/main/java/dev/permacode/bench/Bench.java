@@ -29,7 +29,9 @@ import dev.permacode.bench.scenario.Scale;
 import dev.permacode.bench.scenario.SmallFiles;
 import dev.permacode.bench.scenario.SmallLoads;
 import dev.permacode.bench.scenario.Spark;
+import dev.permacode.bench.scenario.Streams;
 import dev.permacode.bench.scenario.Timeline;
+import dev.permacode.bench.stream.Produce;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,6 +48,8 @@ import picocli.CommandLine.ScopeType;
       Overlap.class,
       SmallLoads.class,
       JoinedLoads.class,
+      Streams.class,
+      Produce.class,
       History.class,
       Reads.class,
       Commands.class,

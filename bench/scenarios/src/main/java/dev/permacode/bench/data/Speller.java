@@ -2,6 +2,7 @@ package dev.permacode.bench.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.core.strings.Strings;
 import java.util.Arrays;
 
 /**
@@ -72,6 +73,15 @@ public final class Speller {
       }
     }
     return Arrays.copyOf(bytes, length);
+  }
+
+  public Strings spellAll(long[] ids) {
+    Strings strings = new Strings(ids.length, 40 * ids.length);
+    for (long id : ids) {
+      byte[] bytes = spell(id);
+      strings.add(bytes, 0, bytes.length);
+    }
+    return strings;
   }
 
   private void mixed(long id) {

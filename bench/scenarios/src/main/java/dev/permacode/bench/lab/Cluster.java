@@ -86,7 +86,7 @@ public record Cluster(
   }
 
   /** A cluster that has once been started with TLS keeps it. */
-  Optional<Path> credential() {
+  public Optional<Path> credential() {
     return Optional.of(folder.resolve("credentials/admin.pem")).filter(Files::exists);
   }
 

@@ -385,6 +385,12 @@ public final class Lab implements Closeable {
     save(state.withNextVersion(ledger.size()));
   }
 
+  /** The same for all of the versions up to one, whose rows are recorded as one version's. */
+  public void acceptUpTo(long number, Ledger.Version versions) throws IOException {
+    versions.finish();
+    save(state.withNextVersion(ledger.size()).withVersion(number));
+  }
+
   private static void expect(String what, long expected, long reported) {
     if (expected != reported) {
       throw new BenchException("The load's %s is %d, not %d.".formatted(what, reported, expected));

@@ -130,7 +130,7 @@ public final class JoinedLoads extends Scenario {
             long first = nextId.getAndAdd(fresh);
             long[] ids = new long[rows];
             Arrays.setAll(ids, row -> row < fresh ? first + row : returning.draw(3 * first + row));
-            Strings values = PinnedReader.spell(ids, speller);
+            Strings values = speller.spellAll(ids);
             long called = System.nanoTime();
             calls.add(new Call(ids, way.call(values)));
             latencies.addSince(called);

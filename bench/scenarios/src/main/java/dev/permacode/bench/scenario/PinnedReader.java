@@ -47,7 +47,7 @@ public final class PinnedReader {
   public Runnable prepare(boolean encode) {
     long[] ids = new long[KEYS_A_CALL];
     Arrays.setAll(ids, _ -> firstId + popular.draw(draws++));
-    Strings strings = spell(ids, speller);
+    Strings strings = speller.spellAll(ids);
     long[] codes = Arrays.stream(ids).map(codeOfId).toArray();
     return () -> {
       boolean right =
@@ -58,15 +58,6 @@ public final class PinnedReader {
         throw new BenchException("A pinned " + (encode ? "encode" : "decode") + " was wrong.");
       }
     };
-  }
-
-  static Strings spell(long[] ids, Speller speller) {
-    Strings strings = new Strings(ids.length, 40 * ids.length);
-    for (long id : ids) {
-      byte[] bytes = speller.spell(id);
-      strings.add(bytes, 0, bytes.length);
-    }
-    return strings;
   }
 
   private static boolean equal(Strings got, Strings expected) {

@@ -68,7 +68,7 @@ final class SmallLoader implements AutoCloseable {
     long first = reserve(NEW_ROWS);
     long[] ids = new long[ROWS];
     Arrays.setAll(ids, row -> row < NEW_ROWS ? first + row : returning.draw(draws++));
-    Strings strings = PinnedReader.spell(ids, speller);
+    Strings strings = speller.spellAll(ids);
     long start = System.nanoTime();
     Loaded loaded = dictionary.load(strings);
     latencies.addSince(start);

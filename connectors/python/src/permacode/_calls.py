@@ -71,7 +71,7 @@ class Caller:
         _refuse_if_forked()
         batches = [small for batch in column.to_batches() for small in _halved(batch)]
         clients = self.clients[:1]
-        if _is_worth_spreading(batches):
+        if request["op"] != "get_or_assign" and _is_worth_spreading(batches):
             clients = self.clients
             _let_malloc_keep_buffers()
         deadline = math.inf
@@ -90,7 +90,7 @@ class Caller:
                 may_have_committed |= attempt.asked_to_commit and not _is_refusal(error)
                 if not isinstance(error, Unavailable) or time.monotonic() + pause > deadline:
                     if may_have_committed:
-                        raise OutcomeUnknown(str(request["id"]), str(error)) from failure
+                        raise OutcomeUnknown(str(request.get("id", "")), str(error)) from failure
                     raise error from None
             time.sleep(pause)
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)

@@ -86,6 +86,19 @@ class Dictionary:
         coded, facts = self._code(table, column, kind, request)
         return Loaded(**vars(coded), load_id=load_id, new=int(facts[b"new"]))
 
+    def get_or_assign(
+        self,
+        table: Table,
+        column: str,
+        *,
+        kind: str | None = None,
+        exact: bool = False,
+        invalid: Literal["rule", "null"] = "rule",
+    ) -> Coded[Table]:
+        """Like `load` for up to 32,768 rows, but shares a version with other producers' calls."""
+        request = {"op": "get_or_assign", "exact": exact, "invalid": invalid}
+        return self._code(table, column, kind, request)[0]
+
     def encode(
         self,
         table: Table,

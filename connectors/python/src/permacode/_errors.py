@@ -25,13 +25,18 @@ class Unavailable(Error):
 
 
 class OutcomeUnknown(Error):
-    """The load may have committed. Run it again with `load_id` as its id."""
+    """The load may have committed. Run it again with `load_id` as its id.
+
+    A get_or_assign has no id, and is simply called again.
+    """
 
     def __init__(self, load_id: str, cause: str) -> None:
         super().__init__(load_id, cause)
         self.load_id = load_id
 
     def __str__(self) -> str:
+        if not self.load_id:
+            return f"The values may have been given codes. Call again to get them. {self.args[1]}"
         return f"The load may have committed. Run it again with id={self.load_id!r}. {self.args[1]}"
 
 

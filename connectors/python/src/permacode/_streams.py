@@ -60,7 +60,7 @@ class Attempt:
 
     def run(self, schema: pa.Schema, batches: Sequence[pa.RecordBatch]) -> pa.Table:
         threads = ThreadPoolExecutor(len(self._clients), "permacode")
-        commit = self._request["op"] == "load"
+        commit = self._request["op"] in ("load", "get_or_assign")
         try:
             self._open_all()
             if len(self._streams) == 1:

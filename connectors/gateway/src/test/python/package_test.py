@@ -200,6 +200,37 @@ class Package(unittest.TestCase):
             users = permacode.connect(f"grpc://127.0.0.1:{gateway.port}").dictionary("d")
             users.load(pa.table({"u": USERS}), "u")
 
+    def test_get_or_assign_gives_new_values_codes_and_known_ones_no_version(self) -> None:
+        first = self.users.get_or_assign(pd.DataFrame({"u": USERS}), "u")
+        again = self.users.get_or_assign(pl.DataFrame({"u": USERS}), "u")
+        self.assertEqual((first.version, again.version, again.size), (1, 1, 2))
+        self.assertEqual(first.to_arrow()["u_code"], again.to_arrow()["u_code"])
+        self.assertEqual(self.users.decode(first.to_arrow(), "u_code")[2].to_pylist(), USERS)
+        self.assertEqual(len(self.users.get_or_assign(pa.table({"u": USERS})[:0], "u").table), 0)
+        with self.assertRaisesRegex(permacode.Refused, "make it a load"):
+            self.users.get_or_assign(pa.table({"u": np.arange(2_000_000)}), "u")
+
+    def test_get_or_assign_takes_a_table_of_many_chunks(self) -> None:
+        table = pa.concat_tables(pa.table({"u": [f"user{n}"]}) for n in range(100))
+        self.assertEqual(self.users.get_or_assign(table, "u").size, 100)
+
+    def test_a_stream_may_have_invalid_ids_become_nulls(self) -> None:
+        table = pa.table({"u": ["junk", "007"]})
+        with self.assertRaisesRegex(permacode.Refused, "1 of 2 rows"):
+            self.users.get_or_assign(table, "u", kind="integer")
+        coded = self.users.get_or_assign(table, "u", kind="integer", invalid="null")
+        self.assertEqual((coded.invalid, coded.table["u_code"].to_pylist()), (1, [None, 1]))
+
+    def test_a_get_or_assign_whose_answer_is_lost_is_repeated(self) -> None:
+        table = pa.table({"u": USERS})
+        with ForgetfulRelay(losses=2) as relay:
+            url = f"grpc://127.0.0.1:{relay.port}"
+            impatient = permacode.connect(url, retry_seconds=0).dictionary(self.users.name)
+            with self.assertRaisesRegex(permacode.OutcomeUnknown, "Call again"):
+                impatient.get_or_assign(table, "u")
+            coded = permacode.connect(url).dictionary(self.users.name).get_or_assign(table, "u")
+        self.assertEqual((coded.version, coded.size), (1, 2))
+
     def test_a_load_whose_answer_is_lost_commits_once(self) -> None:
         table = pa.table({"u": USERS})
         with ForgetfulRelay(losses=3) as relay:

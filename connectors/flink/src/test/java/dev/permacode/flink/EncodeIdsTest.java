@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.Cli;
@@ -21,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.fs.local.LocalDataInputStream;
 import org.apache.flink.runtime.jobmaster.JobResult;
@@ -41,16 +42,17 @@ final class EncodeIdsTest {
 
   @TempDir Path in;
   @TempDir Path out;
-  private final Configuration settings = new Configuration();
+  private final Configuration settings = LoopbackFlink.settings();
 
   @Test
-  void everyRowGetsItsCodeOnceThoughATaskManagerDies(TestCluster cluster) throws Exception {
-
-    try (Permacode client = Permacode.connect(cluster.address());
+  void everyRowGetsItsCodeOnceThoughTheJoinerAndATaskManagerDie() throws Exception {
+    try (TestCluster cluster = TestCluster.of(3);
+        Permacode client = Permacode.connect(cluster.address());
         MiniCluster flink = newFlink()) {
       Dictionary dictionary = client.create("streamed");
       StreamExecutionEnvironment job = new StreamExecutionEnvironment(settings).setParallelism(2);
-      EncodeIds.define(job, cluster.address(), "streamed", forFlink(in), forFlink(out));
+      EncodeIds.define(
+          job, FlinkDictionary.of(cluster.address(), "streamed"), forFlink(in), forFlink(out));
       flink.start();
       flink.submitJob(job.getStreamGraph().getJobGraph()).join();
 
@@ -58,6 +60,7 @@ final class EncodeIdsTest {
       Cli.waitUntil(() -> output().size() == ROWS_PER_FILE);
       addFile(1);
       Cli.waitUntil(() -> dictionary.latest().size() > ROWS_PER_FILE);
+      cluster.signal("KILL", joinerOf(dictionary, cluster));
       flink.terminateTaskManager(0).join();
       flink.startTaskManager();
       addFile(2);
@@ -77,12 +80,33 @@ final class EncodeIdsTest {
     }
   }
 
+  private static int joinerOf(Dictionary dictionary, TestCluster cluster) throws IOException {
+    Topology topology = dictionary.topology();
+    Address joiner = topology.member(topology.layout(dictionary.id()).joiners()[0]).address();
+    return Address.parseList(cluster.address()).indexOf(joiner);
+  }
+
+  @Test
+  void junkIdsCanBecomeNullsAndStopNothing(TestCluster cluster, @TempDir Path folder)
+      throws Exception {
+    cluster.cli(folder).run("create", "dirty", "--as", "integer").succeeded();
+    String tooLong = "1".repeat(Strings.MAX_VALUE_BYTES + 1);
+    try (MiniCluster flink = newFlink()) {
+      var unused = start(flink, FlinkDictionary.of(cluster.address(), "dirty").withInvalidAsNull());
+      addFile("1", ("junk\n" + tooLong + "\n007\n").getBytes(UTF_8));
+      Cli.waitUntil(() -> output().size() == 3);
+
+      assertThat(output()).containsExactlyInAnyOrder(",junk", "," + tooLong, "1,007");
+    }
+  }
+
   @Test
   void bytesThatAreNotUtf8FailTheJob(TestCluster cluster) throws Exception {
     try (Permacode client = Permacode.connect(cluster.address());
         MiniCluster flink = newFlink()) {
       Dictionary dictionary = client.create("latin");
-      CompletableFuture<JobResult> end = start(flink, cluster, "latin");
+      CompletableFuture<JobResult> end =
+          start(flink, FlinkDictionary.of(cluster.address(), "latin"));
       addFile("1", "\uFEFFann\r\n".getBytes(UTF_8));
       Cli.waitUntil(() -> output().size() == 1);
       assertThat(output()).containsExactly("1,ann");
@@ -98,7 +122,7 @@ final class EncodeIdsTest {
   void anEmptyLineIsANull(TestCluster cluster, @TempDir Path folder) throws Exception {
     cluster.cli(folder).run("create", "lines", "--as", "bytes").succeeded();
     try (MiniCluster flink = newFlink()) {
-      var unused = start(flink, cluster, "lines");
+      var unused = start(flink, FlinkDictionary.of(cluster.address(), "lines"));
       addFile("1", "\r\nann".getBytes(UTF_8));
       Cli.waitUntil(() -> output().size() == 2);
 
@@ -123,7 +147,8 @@ final class EncodeIdsTest {
     try (Permacode client = Permacode.connect(cluster.address());
         MiniCluster flink = newFlink()) {
       client.create("swapped");
-      CompletableFuture<JobResult> end = start(flink, cluster, "swapped");
+      CompletableFuture<JobResult> end =
+          start(flink, FlinkDictionary.of(cluster.address(), "swapped"));
       addFile("1", "ann\n".getBytes(UTF_8));
       Cli.waitUntil(() -> output().size() == 1);
 
@@ -137,13 +162,6 @@ final class EncodeIdsTest {
   }
 
   private MiniCluster newFlink() {
-    Stream.of(
-            "rest.bind-address",
-            "rest.address",
-            "jobmanager.bind-host",
-            "taskmanager.bind-host",
-            "taskmanager.host")
-        .forEach(key -> settings.setString(key, "127.0.0.1"));
     return new MiniCluster(
         new MiniClusterConfiguration.Builder()
             .setConfiguration(settings)
@@ -153,11 +171,11 @@ final class EncodeIdsTest {
   }
 
   /** Starts a job that is restarted once, and gives its end. */
-  private CompletableFuture<JobResult> start(MiniCluster flink, TestCluster cluster, String name)
+  private CompletableFuture<JobResult> start(MiniCluster flink, FlinkDictionary dictionary)
       throws Exception {
     settings.setString("restart-strategy.type", "fixed-delay");
     StreamExecutionEnvironment job = new StreamExecutionEnvironment(settings).setParallelism(1);
-    EncodeIds.define(job, cluster.address(), name, forFlink(in), forFlink(out));
+    EncodeIds.define(job, dictionary, forFlink(in), forFlink(out));
     flink.start();
     return flink.requestJobResult(
         flink.submitJob(job.getStreamGraph().getJobGraph()).join().getJobID());

@@ -108,6 +108,17 @@ final class JsonTest {
   }
 
   @Test
+  void aStreamMayHaveInvalidIdsBecomeNulls() throws Exception {
+    gateway.cli().run("create", "lenient", "--as", "integer").succeeded();
+    String call = "{'dictionary': 'lenient', 'values': ['junk', 7]";
+
+    assertThat(post("get_or_assign", call + "}")).contains("1 of 2 rows").endsWith("400");
+    assertThat(post("get_or_assign", call + ", 'invalid': 'skip'}")).endsWith("400");
+    assertThat(post("get_or_assign", call + ", 'invalid': 'null'}"))
+        .contains("\"invalid\":1,", "\"codes\":[null,1]");
+  }
+
+  @Test
   void callsFollowASwappedNameAndAMarkKeepsToItsOwn() throws Exception {
     gateway.cli().run("create", "swapped").succeeded();
     String apple = post("load", "{'dictionary': 'swapped', 'values': ['apple']}");

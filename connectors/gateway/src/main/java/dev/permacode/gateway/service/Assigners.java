@@ -11,7 +11,10 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the get-or-assign calls of both ports that have equal credentials and options. */
+/**
+ * Lets the get-or-assign calls of both ports share requests, if their credentials and options
+ * agree.
+ */
 public final class Assigners {
   /** Its offset and its code, in each of a few copies. */
   private static final int BYTES_PER_ROW = 48;
@@ -35,7 +38,10 @@ public final class Assigners {
   public Assigned getOrAssign(
       Optional<Identity> caller, Request.Assign request, Strings values, RequestGate.Pass turn) {
     Assigner fresh =
-        dictionaries.named(request.dictionary()).onBehalfOf(caller).newAssigner(request.reading());
+        dictionaries
+            .named(request.dictionary())
+            .onBehalfOf(caller)
+            .newAssigner(request.reading(), request.onInvalid());
     turn.tradeForRoom(4 * values.totalBytes() + BYTES_PER_ROW * values.count());
     Key key = new Key(caller, request);
     InUse shared = inUse.merge(key, new InUse(fresh, 1), (old, _) -> old.plus(1));

@@ -1,5 +1,6 @@
 package dev.permacode.gateway.service;
 
+import dev.permacode.client.Assigner.OnInvalid;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Mark;
@@ -40,9 +41,17 @@ public final class Request {
     }
   }
 
-  public record Assign(String dictionary, Reading reading) {
+  public record Assign(String dictionary, Reading reading, OnInvalid onInvalid) {
     public static Assign of(Fields fields) {
-      return new Assign(fields.requiredText("dictionary"), Request.reading(fields));
+      return new Assign(
+          fields.requiredText("dictionary"),
+          Request.reading(fields),
+          switch (fields.text("invalid").orElse("rule")) {
+            case "rule" -> OnInvalid.FOLLOW_RULE;
+            case "null" -> OnInvalid.NULL;
+            default ->
+                throw PermacodeException.invalid("\"invalid\" must be \"rule\" or \"null\".");
+          });
     }
   }
 

@@ -1,0 +1,119 @@
+package dev.permacode.flink;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.PermacodeException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.flink.metrics.Counter;
+import org.apache.flink.table.annotation.DataTypeHint;
+import org.apache.flink.table.data.StringData;
+import org.apache.flink.table.functions.AsyncScalarFunction;
+import org.apache.flink.table.functions.FunctionContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code permacode_assign(dictionary, mark, id)} for Flink SQL: the id's code, which it is given if
+ * it has none. The planner never folds an asynchronous function, so {@code EXPLAIN} adds nothing.
+ *
+ * <p>A function has no state, so the query says which codes its output already has: a mark, or the
+ * dictionary's identity. The cluster is named by the job's global parameters.
+ */
+public final class AssignFunction extends AsyncScalarFunction {
+  private static final long serialVersionUID = 1L;
+  private static final String CLUSTER = "permacode.cluster";
+  private static final String CREDENTIAL = "permacode.credential";
+  private static final String INVALID = "permacode.invalid";
+
+  /** Each pair of a name and a mark has a client of its own. */
+  private static final int MOST_CLIENTS = 16;
+
+  private record Running(
+      FunctionContext context, Counter invalidIds, Map<List<String>, SubtaskCodes> opened) {}
+
+  private transient @Nullable Running running;
+
+  @Override
+  public void open(FunctionContext context) {
+    running =
+        new Running(
+            context, context.getMetricGroup().counter(SubtaskCodes.INVALID_IDS), new HashMap<>());
+  }
+
+  /** By its bytes: as a Java string, two ids that are not UTF-8 could become one. */
+  public void eval(
+      CompletableFuture<Long> result,
+      String dictionary,
+      String mark,
+      @DataTypeHint(value = "STRING", bridgedTo = StringData.class) @Nullable StringData id) {
+    eval(result, dictionary, mark, id == null ? null : id.toBytes());
+  }
+
+  public void eval(
+      CompletableFuture<Long> result, String dictionary, String mark, @Nullable Long id) {
+    pass(codesOf(dictionary, mark).codeOf(id == null ? null : id.toString()), result);
+  }
+
+  public void eval(
+      CompletableFuture<Long> result, String dictionary, String mark, byte @Nullable [] id) {
+    pass(codesOf(dictionary, mark).codeOf(id), result);
+  }
+
+  private static void pass(CompletableFuture<@Nullable Long> code, CompletableFuture<Long> result) {
+    var unused =
+        code.whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private SubtaskCodes codesOf(@Nullable String dictionary, @Nullable String mark) {
+    if (dictionary == null || mark == null) {
+      throw PermacodeException.invalid("A dictionary's name and its mark can't be null.");
+    }
+    Running now = Objects.requireNonNull(running);
+    if (now.opened.size() > MOST_CLIENTS) {
+      throw PermacodeException.invalid("Give the dictionary's name and its mark as constants.");
+    }
+    return now.opened.computeIfAbsent(
+        List.of(dictionary, mark),
+        key -> new SubtaskCodes(settings(now.context, dictionary), parse(mark), now.invalidIds));
+  }
+
+  private static Mark parse(String mark) {
+    if (!mark.matches("[0-9a-f]{16}(:.*)?")) {
+      throw PermacodeException.invalid(
+          "The second argument is a mark, or the identity that 'permacode list' shows.");
+    }
+    return mark.contains(":") ? Mark.parse(mark) : Mark.ofNoCode(mark);
+  }
+
+  private static FlinkDictionary settings(FunctionContext context, String name) {
+    String cluster = context.getJobParameter(CLUSTER, "");
+    if (cluster.isEmpty()) {
+      throw PermacodeException.invalid(
+          "Name the cluster: SET 'pipeline.global-job-parameters.%s' = 'HOST:PORT'."
+              .formatted(CLUSTER));
+    }
+    FlinkDictionary dictionary =
+        FlinkDictionary.of(cluster, name).withCredential(context.getJobParameter(CREDENTIAL, ""));
+    return switch (context.getJobParameter(INVALID, "rule")) {
+      case "rule" -> dictionary;
+      case "null" -> dictionary.withInvalidAsNull();
+      default -> throw PermacodeException.invalid(INVALID + " must be 'rule' or 'null'.");
+    };
+  }
+
+  @Override
+  public void close() {
+    if (running != null) {
+      running.opened.values().forEach(SubtaskCodes::close);
+    }
+  }
+}

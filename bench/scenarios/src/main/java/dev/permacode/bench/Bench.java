@@ -11,6 +11,7 @@ import dev.permacode.bench.scenario.Counts;
 import dev.permacode.bench.scenario.Decode;
 import dev.permacode.bench.scenario.DirtyHours;
 import dev.permacode.bench.scenario.Faults;
+import dev.permacode.bench.scenario.Fleet;
 import dev.permacode.bench.scenario.Gateway;
 import dev.permacode.bench.scenario.History;
 import dev.permacode.bench.scenario.Hourly;
@@ -65,6 +66,7 @@ import picocli.CommandLine.ScopeType;
       SmallFiles.class,
       OnWorkers.class,
       Timeline.class,
+      Fleet.class,
       DirtyHours.class,
       Gateway.class,
       Memory.class,

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -91,9 +92,15 @@ public record Cluster(
   }
 
   public Permacode connect() throws IOException {
+    return connect(UnaryOperator.identity());
+  }
+
+  public Permacode connect(UnaryOperator<ClientOptions> changes) throws IOException {
     return Permacode.connect(
         Address.parseList(address()),
-        ClientOptions.defaults().withCredential(credential().map(Credential::read).orElse(null)));
+        changes
+            .apply(ClientOptions.defaults())
+            .withCredential(credential().map(Credential::read).orElse(null)));
   }
 
   /** Runs a client command. Each argument is one word, or a list of them. */

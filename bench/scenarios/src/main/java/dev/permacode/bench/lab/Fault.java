@@ -15,6 +15,7 @@ public enum Fault {
 
   private static final Duration STOPPED = Duration.ofMillis(45);
   private static final Duration RUNNING = Duration.ofMillis(5);
+  private static final Duration EIGHTH = Duration.ofNanos(2_500_000);
 
   /** Keeps the fault up until {@code over}. A killed node stays dead. */
   public void inflict(ProcessHandle node, BooleanSupplier over) throws IOException {
@@ -22,6 +23,18 @@ public enum Fault {
       node.destroyForcibly();
       return;
     }
+    withhold(node, STOPPED, this == SLOW ? RUNNING : Duration.ZERO, over);
+  }
+
+  /** As when a machine's host gives its cores to others. */
+  public static void runAnEighthOfTheTime(ProcessHandle node, BooleanSupplier over)
+      throws IOException {
+    withhold(node, EIGHTH.multipliedBy(7), EIGHTH, over);
+  }
+
+  private static void withhold(
+      ProcessHandle node, Duration stopped, Duration running, BooleanSupplier over)
+      throws IOException {
     // Java sends no other signals. One shell sends them all, and thaws the node if we die.
     Process signals =
         new ProcessBuilder(
@@ -33,10 +46,10 @@ public enum Fault {
     try (Writer out = signals.outputWriter()) {
       while (!over.getAsBoolean()) {
         out.append("STOP\n").flush();
-        Meter.pause(STOPPED);
-        if (this == SLOW) {
+        Meter.pause(stopped);
+        if (running.isPositive()) {
           out.append("CONT\n").flush();
-          Meter.pause(RUNNING);
+          Meter.pause(running);
         }
       }
     }

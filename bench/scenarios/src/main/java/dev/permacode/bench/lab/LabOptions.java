@@ -14,6 +14,10 @@ import picocli.CommandLine.Option;
 
 /** The options that every benchmark takes. On a kept folder, the first five default to its own. */
 public final class LabOptions {
+  private static final int FLEET_MACHINES = 250;
+  private static final long STRINGS_OF_A_FLEETS_NODE = 12_000_000;
+  private static final int SHARDS_OF_A_FLEETS_NODE = 16;
+
   @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}. Default: standard.")
   private @Nullable Workload workload;
 
@@ -29,11 +33,11 @@ public final class LabOptions {
   @Option(names = "--seed", description = "Default: 1.")
   private @Nullable Long seed;
 
-  @Option(names = "--nodes", description = "Default: 3, or for timeline as many as fit.")
+  @Option(names = "--nodes", description = "Default: 3, or for timeline and fleet as many as fit.")
   private @Nullable Integer nodes;
 
-  @Option(names = "--files", description = "Of each input. Default: ${DEFAULT-VALUE}.")
-  private int files = Traffic.DEFAULT_FILES;
+  @Option(names = "--files", description = "Of each input. Default: 32, or for fleet 250.")
+  private @Nullable Integer files;
 
   @Option(names = "--format", description = "${COMPLETION-CANDIDATES}. Default: parquet.")
   Format format = Format.PARQUET;
@@ -76,6 +80,24 @@ public final class LabOptions {
     defaultNodes = count;
   }
 
+  /** Gives each node what it would have in a fleet of 250, unless an option says otherwise. */
+  public void defaultToPartOfAFleet(int count) {
+    defaultNodes = count;
+    int size = requireNonNullElse(nodes, count);
+    workload = requireNonNullElse(workload, Workload.MIXED_EVEN);
+    if (scale == null) {
+      scale = (double) size / FLEET_MACHINES;
+      baseSize = requireNonNullElse(baseSize, size * STRINGS_OF_A_FLEETS_NODE);
+    }
+    files = requireNonNullElse(files, FLEET_MACHINES);
+    nodeMemory = requireNonNullElse(nodeMemory, "5g");
+    tls = true;
+    buildWithCodes = true;
+    if (createArguments.isEmpty()) {
+      createArguments.add("--shards=" + size * SHARDS_OF_A_FLEETS_NODE);
+    }
+  }
+
   State freshState() {
     double chosenScale = requireNonNullElse(scale, 1.0);
     long strings = requireNonNullElse(baseSize, Traffic.defaultBaseSize(chosenScale));
@@ -103,7 +125,7 @@ public final class LabOptions {
         state.workload(),
         state.seed(),
         requireNonNullElse(scale, state.scale()),
-        Math.max(1, files));
+        Math.max(1, requireNonNullElse(files, Traffic.DEFAULT_FILES)));
   }
 
   private void requireSame(String option, @Nullable Object given, Object kept) {

@@ -34,6 +34,27 @@ public final class Proc {
     return process.info().totalCpuDuration().map(time -> time.toNanos() / 1e9).orElse(0.0);
   }
 
+  /** That of its compilers' threads; 0 if the process, or a thread, ends meanwhile. */
+  public static double compilerCoreSeconds(ProcessHandle process) {
+    double nanos = 0;
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid(), "task"))) {
+      for (Path thread : threads.filter(Proc::isCompiler).toList()) {
+        nanos += Double.parseDouble(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+      }
+      return nanos / 1e9;
+    } catch (IOException | UncheckedIOException ended) {
+      return 0;
+    }
+  }
+
+  private static boolean isCompiler(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).matches("(?s)C[12] .*");
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+
   /** A field of /proc/PID/status, such as RssAnon; 0 once the process has ended. */
   static long memoryBytes(ProcessHandle process, String field) {
     return 1024 * number(process, "status", field);

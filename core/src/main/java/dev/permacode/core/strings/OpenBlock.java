@@ -2,7 +2,6 @@ package dev.permacode.core.strings;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ public final class OpenBlock {
     this.plain = plain;
   }
 
-  /** Nothing can be selected from it. */
+  /** What is selected from it is not packed. */
   public static OpenBlock of(Strings strings) {
     return new OpenBlock(new byte[0], null, null, strings);
   }
@@ -53,7 +52,7 @@ public final class OpenBlock {
     return new OpenBlock(block, even, keys, forStrings);
   }
 
-  /** The same strings in less memory, but nothing may be selected from them. */
+  /** The same strings in less memory, but they are no longer packed. */
   public OpenBlock withoutKeys() {
     return even != null ? this : of(plain);
   }
@@ -183,8 +182,25 @@ public final class OpenBlock {
           taken == count() && block.length > 0 ? block : even.select(chosen, from, from + taken);
       return new Selection(selected, from + taken, taken * length, true);
     }
-    Packer packer = new Packer(Objects.requireNonNull(keys), chosen, from, limit, maxBytes);
+    if (keys == null) {
+      return selectPlain(chosen, from, limit, maxBytes);
+    }
+    Packer packer = new Packer(keys, chosen, from, limit, maxBytes);
     byte[] selected = packer.end() - from == count() ? block : packer.blockToKeep();
     return new Selection(selected, packer.end(), packer.plainBytes(), packer.isWellPacked());
+  }
+
+  private Selection selectPlain(int[] chosen, int from, int limit, int maxBytes) {
+    int end = from;
+    int bytes = 0;
+    while (end < Math.min(limit, from + PackedBlock.MAX_COUNT) && bytes < maxBytes) {
+      bytes += plain.length(chosen[end++]);
+    }
+    Strings list = new Strings(end - from, bytes + 3 * (end - from));
+    for (int i = from; i < end; i++) {
+      Shapes.addPlainKey(plain, chosen[i], list);
+    }
+    Packer packer = Packer.ofAll(new Keys(Shapes.NONE, list), Integer.MAX_VALUE);
+    return new Selection(packer.blockToKeep(), end, bytes, false);
   }
 }

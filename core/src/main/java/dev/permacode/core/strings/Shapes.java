@@ -29,6 +29,9 @@ public final class Shapes {
   /** Each of a load's writers has a table or two. One takes about 10 KB. */
   private static final int MAX_PARSED = 512;
 
+  /** It leaves every string plain. */
+  static final Shapes NONE = new Shapes();
+
   final Shape[] shapes;
 
   /** The number of shapes (a varint), then each. */

@@ -60,7 +60,7 @@ final class IndexPlants {
           new Plant(
               "R4 a miss that has changed since its search is staged",
               "test ChangedCandidateTest aSpooledMissThatHasChangedIsNotStaged",
-              new Edit("server.replica.CandidateMerge", "digest != slice.digest", "false")),
+              new Edit("server.replica.CandidateMerge", "digest != searchedFor", "false")),
           new Plant(
               "R4 a storm's flipped bits meet no guard",
               NO_CHECK_AFTER_A_START,

@@ -15,7 +15,17 @@ final class LoadPlants {
           new Plant(
               "pieces that are searched together get each other's codes",
               "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",
-              new Edit("server.replica.GroupSearch", "piece.from, end)", "0, end - piece.from)")),
+              new Edit("server.replica.GroupSearch", "piece.from, end)", "0, end - piece.from)"),
+              new Edit("server.replica.GroupSearch", "PIECE_STRINGS = 256", "PIECE_STRINGS = 0")),
+          new Plant(
+              "R5 a segment takes the strings of every run that shares a slice",
+              new Edit(
+                  "server.replica.Candidates",
+                  "it.getValue().size() == it.getKey().sharers",
+                  "true")),
+          new Plant(
+              "R2 pieces that share a slice get the codes of its first strings",
+              new Edit("server.replica.Candidates", "members == null ? i : members[i]", "i")),
           new Plant(
               "R5 a piece is sent again with its hits in place of its misses",
               "test SlowDisksTest stringsThatHaveCodesAreNotSentAgain",

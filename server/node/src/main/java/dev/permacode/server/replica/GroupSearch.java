@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.BlockUnion;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedCodes;
@@ -22,6 +23,9 @@ final class GroupSearch {
   private record Opened(Waiting offer, OpenBlock strings, long[] hashes, int from) {}
 
   private static final int LARGE_PIECE_BYTES = 64 << 10;
+
+  /** Pieces with fewer strings, on average, share their slices. */
+  private static final int SMALL_PIECE_STRINGS = 256;
 
   private final Holdings holdings;
   private final Candidates candidates;
@@ -49,12 +53,16 @@ final class GroupSearch {
     List<Opened> together = new ArrayList<>();
     // One run's pieces seldom share a string or a page, so only small ones gain by merging.
     boolean oneRun = group.stream().allMatch(offer -> offer.run() == group.getFirst().run());
+    boolean shares =
+        !oneRun
+            && group.stream().mapToLong(offer -> offer.size().count()).sum()
+                < (long) SMALL_PIECE_STRINGS * group.size();
     for (Waiting offer : group) {
       try {
         boolean alone = group.size() == 1 || (oneRun && isLarge(offer));
         Opened piece =
-            alone
-                ? open(offer, keyBuffer, strings, 0)
+            alone || shares
+                ? open(offer, keyBuffer, strings, all.count())
                 : open(offer, new Strings(0, 0), new Strings(0, 0), all.count());
         // Equal strings may differ in their labels.
         if (alone || piece.strings.hasLabels()) {
@@ -68,7 +76,7 @@ final class GroupSearch {
       }
     }
     if (!together.isEmpty()) {
-      searchTogether(together);
+      searchTogether(together, shares);
     }
   }
 
@@ -77,6 +85,9 @@ final class GroupSearch {
   }
 
   private Opened open(Waiting offer, Strings forKeys, Strings forStrings, int from) {
+    if (offer.piece().number() < 0) {
+      throw PermacodeException.invalid("A piece has a negative number.");
+    }
     OpenBlock block = OpenBlock.of(offer.piece().strings(), forKeys, forStrings);
     long[] hashes = block.hashes(hash);
     checkPlaces(offer.piece(), hashes);
@@ -84,14 +95,57 @@ final class GroupSearch {
     return new Opened(offer, block, hashes, from);
   }
 
-  private void searchTogether(List<Opened> pieces) {
+  private void searchTogether(List<Opened> pieces, boolean shares) {
     BlockUnion.Distinct distinct = all.distinct();
     Finder.Found found =
         search(pieces.getFirst().offer.target(), distinct.strings(), distinct.hashes());
 
+    if (shares) {
+      finishTogether(pieces, distinct, found);
+      return;
+    }
     for (Opened piece : pieces) {
       int end = piece.from + piece.hashes.length;
       finish(piece, found.select(Arrays.copyOfRange(distinct.ranks(), piece.from, end)));
+    }
+  }
+
+  /** The pieces' own strings are gone by now, since each was opened into the same lists. */
+  private void finishTogether(
+      List<Opened> pieces, BlockUnion.Distinct distinct, Finder.Found found) {
+    int[] placeAmongMisses = new int[found.codes.length];
+    Arrays.fill(placeAmongMisses, -1);
+    for (int i = 0; i < found.missCount; i++) {
+      placeAmongMisses[found.misses[i]] = i;
+    }
+    List<Candidates.Member> members = new ArrayList<>();
+    List<byte[]> answers = new ArrayList<>();
+    for (Opened piece : pieces) {
+      long[] codes = new long[piece.hashes.length];
+      int[] misses = new int[codes.length];
+      int missCount = 0;
+      for (int i = 0; i < codes.length; i++) {
+        int rank = distinct.ranks()[piece.from + i];
+        int place = placeAmongMisses[rank];
+        codes[i] = found.codes[rank];
+        // A flipped bit in any of these would give a string another's code (R4).
+        if (distinct.hashes()[rank] != piece.hashes[i]
+            || (place < 0 ? codes[i] == Codes.NONE : found.misses[place] != rank)) {
+          throw PermacodeException.damaged(
+              "A load's strings changed in memory. Test this machine's memory.");
+        }
+        misses[missCount] = place;
+        missCount += place < 0 ? 0 : 1;
+      }
+      members.add(
+          new Candidates.Member(
+              piece.offer.run(), piece.offer.piece(), Arrays.copyOf(misses, missCount)));
+      answers.add(PackedCodes.pack(codes));
+    }
+    candidates.addTogether(
+        members, new Candidates.Searched(distinct.strings(), distinct.hashes(), found));
+    for (int i = 0; i < pieces.size(); i++) {
+      pieces.get(i).offer.codes().complete(answers.get(i));
     }
   }
 

@@ -8,11 +8,16 @@ import dev.permacode.client.Assigned;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Import;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.Mark;
 import dev.permacode.client.Origin;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.RowStream;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -118,6 +123,8 @@ public final class Lifetime {
         kept = kept == null ? client.dictionary(name) : kept;
         if (random.nextInt(4) == 0) {
           erase(kept, random);
+        } else if (random.nextInt(6) == 0) {
+          loadInTwoParts(kept, client.context().scheduler(), random);
         } else {
           assign(kept, random);
         }
@@ -142,6 +149,27 @@ public final class Lifetime {
     List<String> rows = rows(random);
     Assigned answer = dictionary.getOrAssign(Strings.of(rows));
     answers(answer.mark().dictionary()).note(rows, answer.codes(), answer.mark());
+  }
+
+  /** Only several writers' work is moved early, and only their pieces share slices. */
+  private void loadInTwoParts(Dictionary dictionary, Scheduler scheduler, RandomGenerator random) {
+    String id = "parts-" + Long.toHexString(scheduler.randomLong());
+    List<List<String>> parts = List.of(rows(random), rows(random));
+    try (Load first = dictionary.begin(new LoadOptions(id, 0, 2, true));
+        Load second = dictionary.begin(new LoadOptions(id, 1, 2, true))) {
+      scheduler.parallel(
+          2,
+          2,
+          part -> {
+            Load load = part == 0 ? first : second;
+            List<String> rows = parts.get(part);
+            RowStream stream = load.newStream();
+            stream.add(Strings.of(rows));
+            stream.end();
+            Mark mark = load.commit().mark();
+            answers(mark.dictionary()).note(rows, stream.nextCodes(rows.size()), mark);
+          });
+    }
   }
 
   private void erase(Dictionary dictionary, RandomGenerator random) {

@@ -61,6 +61,7 @@ final class Delivery<P extends Parcel> {
   private final Queue<Trip> open = new ArrayDeque<>();
   private final List<Retry<P>> retries = new ArrayList<>();
   private final Map<Integer, String> trouble = new TreeMap<>();
+  private CompletableFuture<?> nextStrike;
   private Duration soonestSecondTry = SecondTries.SOONEST;
 
   /** One request to one node. */
@@ -117,6 +118,7 @@ final class Delivery<P extends Parcel> {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
     this.choice = router.choice;
+    this.nextStrike = choice.newStrikes.next();
     this.shipments = shipments;
     this.deadline = shardMap.context.newDeadline();
   }
@@ -170,7 +172,12 @@ final class Delivery<P extends Parcel> {
       scheduler.await(newsOfAll(open), pause);
       return List.copyOf(open);
     }
-    return scheduler.await(oldest.news(), pause) ? List.of(oldest) : List.copyOf(open);
+    CompletableFuture<?> news = oldest.news();
+    CompletableFuture<?> strike = nextStrike;
+    // A load follows a strike at once, and a lookup keeps its place.
+    scheduler.await(choice.anyHolder ? news : CompletableFuture.anyOf(news, strike), pause);
+    nextStrike = choice.newStrikes.next();
+    return news.isDone() && !strike.isDone() ? List.of(oldest) : List.copyOf(open);
   }
 
   private Duration untilSecondTry(Trip trip) {

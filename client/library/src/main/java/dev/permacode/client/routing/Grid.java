@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +46,10 @@ public final class Grid {
   private final Liveness liveness;
   private final Set<Integer> failedRelays = ConcurrentHashMap.newKeySet();
   private final boolean isCrowded;
+  private final AtomicInteger bundlesSent = new AtomicInteger();
+  private final AtomicInteger bundlesAnswered = new AtomicInteger();
   private volatile boolean worthwhile;
+  private volatile boolean isLight;
 
   /** For one of {@code writers} that send at about the same time. */
   Grid(ShardMap shardMap, ServerChoice choice, Liveness liveness, int writer, int writers) {
@@ -67,6 +71,10 @@ public final class Grid {
   /** From now on requests cost less than their messages do, even on connections that are open. */
   public void expectLightWork() {
     worthwhile = isCrowded;
+    isLight = true;
+    bundlesSent.set(0);
+    bundlesAnswered.set(0);
+    liveness.expectLightWork();
   }
 
   /** Whether to send work of this size through the grid. Once the answer is no, it stays no. */
@@ -122,6 +130,8 @@ public final class Grid {
 
   private List<byte[]> ask(int relay, List<NodeRequest.Stop> stops, Routing routing) {
     Call<Reply.Blocks> call = shardMap.call(relay, new NodeRequest.Bundle(stops));
+    bundlesSent.incrementAndGet();
+    boolean wasAmongTheLast = false;
     Liveness.Watch watch = liveness.watch(Router.Route.to(relay, routing), call);
     int[] others =
         stops.stream()
@@ -133,11 +143,16 @@ public final class Grid {
         && !watch.isHopeless(others)
         && call.age().compareTo(NodeRequest.Bundle.PATIENCE) < 0) {
       // The relay would go on waiting for that node. What is sent again joins the first request.
-      if (stops.stream().anyMatch(it -> choice.isRerouted(Router.Route.to(it.node(), routing)))) {
+      if (wasAmongTheLast
+          || stops.stream()
+              .anyMatch(it -> choice.isRerouted(Router.Route.to(it.node(), routing)))) {
         call.cancel();
         return List.of();
       }
+      // Light work is cheap to repeat directly, so one slow relay need not set its time.
+      wasAmongTheLast = isLight && 3 * bundlesAnswered.get() >= 2 * bundlesSent.get();
     }
+    bundlesAnswered.incrementAndGet();
     try {
       return call.result().blocks();
     } catch (PermacodeException relayFailed) {

@@ -48,6 +48,7 @@ final class Liveness {
   private long slowestAnswerNanos;
   private long usualProbeNanos;
   private long handshakesUntil;
+  private volatile boolean isAlone;
 
   Liveness(ShardMap shardMap, Duration pauseAllowed, OptionalInt placeInCrowd) {
     this.placeInCrowd = placeInCrowd;
@@ -91,6 +92,11 @@ final class Liveness {
   /** Many writers are connecting at once, which keeps a node's network thread busy for seconds. */
   synchronized void expectHandshakes() {
     handshakesUntil = now() + HUNG_NANOS;
+  }
+
+  /** The load has committed, so no writer will hear of another's strike. */
+  void expectLightWork() {
+    isAlone = true;
   }
 
   private synchronized void noteProbe(long nanos) {
@@ -146,7 +152,8 @@ final class Liveness {
     }
 
     boolean isWatchedByOthers() {
-      return placeInCrowd.isPresent()
+      return !isAlone
+          && placeInCrowd.isPresent()
           && (placeInCrowd.getAsInt() + node) % WRITERS_PER_WATCHER != 0;
     }
 

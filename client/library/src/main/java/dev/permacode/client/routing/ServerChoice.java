@@ -3,11 +3,13 @@ package dev.permacode.client.routing;
 import dev.permacode.client.routing.Router.Parcel;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class ServerChoice {
   /** Whether the work is lookups, which need not go to the holder that a load would choose. */
   final boolean anyHolder;
+
+  final Signal newStrikes;
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -31,6 +35,7 @@ public final class ServerChoice {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
     this.grudge = new Deadline(scheduler, grudge);
+    this.newStrikes = new Signal(scheduler);
     this.anyHolder = anyHolder;
   }
 
@@ -46,9 +51,18 @@ public final class ServerChoice {
     return new Routing(shardMap.layout(), now);
   }
 
-  public synchronized void merge(Strikes others) {
+  public void merge(Strikes others) {
+    if (add(others)) {
+      newStrikes.raise();
+    }
+  }
+
+  /** Returns whether any was news. */
+  private synchronized boolean add(Strikes others) {
+    Strikes before = strikes;
     strikes = strikes.merge(others);
     grudge.restart();
+    return Arrays.stream(others.nodes()).anyMatch(node -> others.of(node) > before.of(node));
   }
 
   /** Does nothing if the node has had a strike since the request was sent. */

@@ -10,12 +10,14 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.RelayedCatalog;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.strings.KeyedHash;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** One dictionary, and where its shards were when the client last asked. */
 public final class ShardMap {
@@ -77,13 +79,17 @@ public final class ShardMap {
   /**
    * Asks the catalog. In a large cluster, clients that name the same crowd ask through one relay.
    */
-  public <R extends Reply> R askWith(long crowd, CatalogRequest<R> request, Duration timeout) {
+  public <R extends Reply> R askWith(
+      long crowd, Strikes avoided, CatalogRequest<R> request, Duration timeout) {
     Topology known = topology;
     int[] holders = known.layout(spec.id()).holders();
+    int first = Math.floorMod(Digests.fold(spec.id(), crowd), holders.length);
     OptionalInt relay =
-        isLarge()
-            ? OptionalInt.of(holders[Math.floorMod(Digests.fold(spec.id(), crowd), holders.length)])
-            : OptionalInt.empty();
+        IntStream.range(first, first + holders.length)
+            .map(place -> holders[place % holders.length])
+            .filter(node -> avoided.of(node) == 0)
+            .limit(isLarge() ? 1 : 0)
+            .findFirst();
     return relayed.call(known, relay, request, timeout);
   }
 
@@ -93,7 +99,7 @@ public final class ShardMap {
 
   private <R extends Reply> R askWithAnyCrowd(CatalogRequest<R> request, Duration timeout) {
     long crowd = isLarge() ? Math.floorMod(context.scheduler().randomLong(), CROWDS) : 0;
-    return askWith(crowd, request, timeout);
+    return askWith(crowd, Strikes.NONE, request, timeout);
   }
 
   public Edition edition() {

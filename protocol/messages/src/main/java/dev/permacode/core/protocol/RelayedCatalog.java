@@ -5,6 +5,8 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Transport;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * while.
  */
 public final class RelayedCatalog {
-  private static final Duration PROBE_AFTER = Duration.ofMillis(200);
-  private static final Duration PROBE_PATIENCE = Duration.ofMillis(300);
+  private static final Duration PROBE_AFTER = Duration.ofMillis(125);
+  private static final Duration LONGEST_PROBE = Duration.ofMillis(300);
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
   private static final Duration SHUNNED_FOR = Duration.ofSeconds(3);
 
@@ -49,15 +51,20 @@ public final class RelayedCatalog {
   private <R extends Reply> R askRelay(Topology topology, int relay, CatalogRequest<R> request) {
     Call<R> call =
         Call.toNode(scheduler, transport, topology, relay, new NodeRequest.Forward<>(request));
-    if (scheduler.await(call.future(), PROBE_AFTER.plus(request.heldFor()))) {
-      return call.result();
+    Duration longest = LONGEST_WAIT.plus(request.heldFor());
+    boolean alive = true;
+    while (alive && !scheduler.await(call.future(), PROBE_AFTER)) {
+      Call<Reply.Vitals> probe =
+          Call.toNode(scheduler, transport, topology, relay, new NodeRequest.Probe());
+      // A relay that has once answered is given longer, or a busy moment would flood the catalog.
+      scheduler.await(call.future(), Collections.min(List.of(call.age(), LONGEST_PROBE)));
+      alive =
+          probe.isDone()
+              && !probe.future().isCompletedExceptionally()
+              && call.age().compareTo(longest) < 0;
+      probe.cancel();
     }
-    Call<Reply.Vitals> probe =
-        Call.toNode(scheduler, transport, topology, relay, new NodeRequest.Probe());
-    scheduler.await(call.future(), PROBE_PATIENCE);
-    boolean alive = probe.isDone() && !probe.future().isCompletedExceptionally();
-    probe.cancel();
-    return alive ? call.await(LONGEST_WAIT) : call.result();
+    return call.result();
   }
 
   private boolean isUsable(Topology topology, int relay) {

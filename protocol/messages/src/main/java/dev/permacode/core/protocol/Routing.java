@@ -72,6 +72,14 @@ public record Routing(Layout layout, Strikes strikes) {
     return new Routing(layout, strikes.with(node, strikes.of(node) + 1));
   }
 
+  /** Like {@link #digest}, of only those who hold a shard together with the node. */
+  public long digestAround(int node) {
+    return Arrays.stream(layout.shardsOf(node))
+        .flatMap(shard -> Arrays.stream(layout.holdersOf(shard)))
+        .mapToLong(strikes::of)
+        .reduce(layout.epoch(), Digests::fold);
+  }
+
   /** Equal for two parties when they route every shard alike, and have for as long. */
   public long digest() {
     long digest = layout.epoch();

@@ -35,6 +35,7 @@ final class Balancer {
   private final Attempt attempt;
   private final WriterRoster roster;
   private final IntFunction<Optional<Work>> searches;
+  private final Runnable afterStrike;
   private final Deadline nextLook;
   private final Map<Integer, Building> building = new HashMap<>();
   private final Map<Integer, Deque<Work>> pastSearches = new HashMap<>();
@@ -42,7 +43,12 @@ final class Balancer {
 
   /** {@code searches} has nothing for a node that is down. */
   Balancer(
-      Office office, Attempt attempt, WriterRoster roster, IntFunction<Optional<Work>> searches) {
+      Office office,
+      Attempt attempt,
+      WriterRoster roster,
+      IntFunction<Optional<Work>> searches,
+      Runnable afterStrike) {
+    this.afterStrike = afterStrike;
     this.office = office;
     this.attempt = attempt;
     this.roster = roster;
@@ -108,10 +114,7 @@ final class Balancer {
     counts.forEach(
         (node, its) -> {
           if (!its.searches().isIdle() && servesNothing(node, now)) {
-            Call<?> call =
-                office.call(
-                    topology, node, new NodeRequest.DropOffers(attempt.dictionary(), attempt.id()));
-            office.scheduler.execute(() -> forget(call));
+            turnAway(node);
           }
         });
   }
@@ -126,6 +129,13 @@ final class Balancer {
     return past.stream()
         .takeWhile(it -> it.busyNanos() <= now.busyNanos() / 2)
         .reduce(Work.NONE, (_, later) -> later);
+  }
+
+  /** Has the node refuse what it has not answered, so that all writers go to its stand-ins. */
+  void turnAway(int node) {
+    NodeRequest.DropOffers drop = new NodeRequest.DropOffers(attempt.dictionary(), attempt.id());
+    Call<?> call = office.call(office.catalog.topology(), node, drop);
+    office.scheduler.execute(() -> forget(call));
   }
 
   private void forget(Call<?> call) {
@@ -158,6 +168,8 @@ final class Balancer {
       // A writer may have its placement from before a restore.
       Object name = node >= 0 && node < members.size() ? members.get(node) : "node " + node;
       LOG.log(Level.INFO, "Load '%s' passes over %s. %s".formatted(attempt.loadId(), name, why));
+      office.relays.suspect(node);
+      afterStrike.run();
     }
   }
 }

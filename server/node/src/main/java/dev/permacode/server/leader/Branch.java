@@ -53,6 +53,18 @@ final class Branch<R extends Reply> {
     return old;
   }
 
+  /** Whether the relay is to blame shows once its nodes have been asked directly. */
+  void endCallOlderThan(Duration age) {
+    Trip late = trip;
+    if (late != null && !late.call().isDone() && late.call().age().compareTo(age) > 0) {
+      trip = null;
+      late.call().cancel();
+      open.headMap(late.nextId())
+          .values()
+          .forEach(question -> question.noteWait(late.relay(), late.call().age()));
+    }
+  }
+
   /** Calls the relay, if there is something to ask and no call is open. */
   void send(Topology topology, NodeRequest.Broadcast<R> request) {
     if (trip != null || open.isEmpty()) {

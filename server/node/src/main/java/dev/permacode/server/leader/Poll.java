@@ -85,6 +85,23 @@ final class Poll<R extends Reply> implements AutoCloseable {
     return question != null && question.age().compareTo(patience) < 0;
   }
 
+  boolean isAwaitedDirectly(int node) {
+    PollQuestion<R> question = open.get(node);
+    return question != null && question.isDirect();
+  }
+
+  boolean isAwaitedAtARelay(int node) {
+    return open.containsKey(node) && !isAwaitedDirectly(node);
+  }
+
+  /** For questions that nodes answer at once: those that relays have had so long go directly. */
+  void goRoundRelaysAfter(Duration patience) {
+    for (Branch<R> branch : branches.values()) {
+      branch.endCallOlderThan(patience);
+      toAskDirectly.addAll(branch.takeOlderThan(patience));
+    }
+  }
+
   /**
    * Reports the questions that have ended, and gives up on those older than the patience. No node
    * fails on a relay's word: after half of that time there, it is asked directly.

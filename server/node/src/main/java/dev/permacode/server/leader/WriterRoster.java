@@ -209,6 +209,14 @@ final class WriterRoster {
     return !all(report -> report.phase() != Phase.READING);
   }
 
+  /** How many runs have read all of their rows. */
+  synchronized int runsSending() {
+    return byPart.values().stream()
+        .filter(heard -> heard.report().phase() != Phase.READING)
+        .mapToInt(heard -> 1 + heard.report().crew().length)
+        .sum();
+  }
+
   boolean hasLivingWriter() {
     return silence().compareTo(PRESUMED_DEAD) <= 0;
   }

@@ -112,7 +112,8 @@ final class Replicas implements AutoCloseable {
     }
     ifOpen(dictionary).filter(this::isOutdated).ifPresent(this::close);
     Replica opened =
-        open.computeIfAbsent(dictionary, id -> new Replica(machine, checks, reserve, id));
+        open.computeIfAbsent(
+            dictionary, id -> new Replica(machine, checks, reserve, this::storedBytes, id));
     if (stopping) {
       opened.stopTakingLoads();
     }
@@ -159,6 +160,10 @@ final class Replicas implements AutoCloseable {
     return allOpen().stream().map(replica -> replica.shards.holdings).toList();
   }
 
+  private long storedBytes() {
+    return holdings().stream().mapToLong(Holdings::bytes).sum();
+  }
+
   boolean areAllOpen() {
     Membership membership = machine.membership();
     return membership.hasJoined()
@@ -167,7 +172,7 @@ final class Replicas implements AutoCloseable {
 
   /** In the background, since a disk may hang. */
   void measureRoom() {
-    long stored = holdings().stream().mapToLong(Holdings::bytes).sum();
+    long stored = storedBytes();
     freeBytes = machine.disk().freeBytes();
     long spare =
         reserve.measure(freeBytes, stored, allOpen().stream().anyMatch(Replica::isReceiving));

@@ -71,7 +71,7 @@ final class StagingPass {
     this.load = load;
     this.id = StagingId.of(request.attempt(), request.runs());
     this.request = request;
-    this.routingDigest = routing.digest();
+    this.routingDigest = routing.digestAround(machine.membership().id());
     for (int shard : lacking) {
       int server = routing.serverOf(shard);
       if (server == machine.membership().id()) {
@@ -86,8 +86,9 @@ final class StagingPass {
     this.spare = new SpareCopies(machine, routing, toCopy.values());
   }
 
+  /** A strike elsewhere in the cluster changes nothing here, so the pass goes on. */
   boolean isFor(StagingId staging, Routing requested) {
-    return id.equals(staging) && routingDigest == requested.digest();
+    return id.equals(staging) && routingDigest == requested.digestAround(machine.membership().id());
   }
 
   /** From now on, a piece that has not arrived never will. */

@@ -70,7 +70,8 @@ class StalledServerTest {
             Optional.empty()),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
-    Balancer balancer = new Balancer(office, attempt, roster, _ -> Optional.of(Work.NONE));
+    Balancer balancer =
+        new Balancer(office, attempt, roster, _ -> Optional.of(Work.NONE), () -> {});
     return new StageRound(office, new Signal(clock), attempt, roster, balancer, new long[] {7});
   }
 

@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.records.Command;
@@ -28,6 +29,8 @@ final class CaseSpotter implements Observer {
     final Set<SimProcess> partlyStaged = new HashSet<>();
     final Set<Long> rebasedOn = new HashSet<>();
     long lowestBase = Long.MAX_VALUE;
+    long firstPaceNanos = -1;
+    boolean struckByAWriter;
     boolean staged;
     boolean committed;
   }
@@ -69,6 +72,20 @@ final class CaseSpotter implements Observer {
       }
       case NodeRequest.Rebase rebase ->
           coordinatesOrRelays(from, attempt(rebase.staging().attempt()));
+      case NodeRequest.TellPace asked when attempt(asked.attempt()).firstPaceNanos < 0 ->
+          attempt(asked.attempt()).firstPaceNanos = cluster.world.nanos();
+      case CatalogRequest.Report report ->
+          attempt(report.writer().attempt()).struckByAWriter |= report.strikes().nodes().length > 0;
+      case NodeRequest.DropOffers drop -> {
+        Attempt attempt = attempt(drop.attempt());
+        // No other rule of the leader's acts so soon.
+        coverage.reachIf(
+            attempt.firstPaceNanos >= 0
+                && !attempt.struckByAWriter
+                && cluster.world.nanos() - attempt.firstPaceNanos
+                    < Routing.pauseAllowed(3).toNanos(),
+            Case.WORK_MOVED_EARLY);
+      }
       case NodeRequest.Distribute order -> distributes(from, to, order);
       case NodeRequest.Merged merged ->
           coverage.reachIf(merged.requests().size() > 1, Case.PIECES_MERGED_BY_A_RELAY);

@@ -1,5 +1,6 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.cli.rehearsal.Rehearsal;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Size;
 import dev.permacode.core.env.Address;
@@ -127,7 +128,8 @@ final class NodeCommand implements Callable<Integer> {
                 rack == null ? options : options.withRack(rack),
                 security,
                 witness.open(folder, security.resolve(options.address()), seeds.getFirst()));
-        var _ = http == null ? null : Monitor.start(http, names, security, process.node())) {
+        var _ = http == null ? null : Monitor.start(http, names, security, process.node());
+        var _ = Rehearsal.ofNode(process.node(), security)) {
       // As wrong usage, which no supervisor should retry: a copy would wait for the original's
       // place.
       exit.awaitSignalOr(

@@ -3,13 +3,21 @@ package dev.permacode.cli.commands;
 import dev.permacode.cli.handoff.Libc;
 import dev.permacode.cli.handoff.LocalWorker;
 import dev.permacode.cli.local.WorkerProcess;
+import dev.permacode.cli.rehearsal.Rehearsal;
+import dev.permacode.cli.rehearsal.WorkerScript;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Folders;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Size;
 import dev.permacode.cli.support.StateFolder;
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.PortSecurity;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.folders.manifest.OutputFolder;
 import dev.permacode.pipeline.support.IdleHeap;
@@ -31,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -138,7 +147,34 @@ final class WorkerCommand implements Callable<Integer> {
       if (invocation.environment().keySet().stream().anyMatch(name -> name.matches(S3_SETTING))) {
         warmUpS3(List.of());
       }
-      awaitSignalOrRestart(worker::isIdle);
+      try (var _ = rehearse(this::askForStatus, worker::hasWorked, ports.security())) {
+        awaitSignalOrRestart(worker::isIdle);
+      }
+    }
+  }
+
+  private Rehearsal rehearse(
+      Supplier<ClusterStatus> status, BooleanSupplier hasWorked, PortSecurity security)
+      throws IOException {
+    List<String> credential =
+        ports.credential == null
+            ? List.of()
+            : List.of("--credential=" + ports.credential.toAbsolutePath());
+    return Rehearsal.ofWorker(
+        status,
+        hasWorked,
+        security,
+        new WorkerScript(memory.spillFolder(), credential, Commands::run));
+  }
+
+  /** Its commands bring credentials of their own, so it may have none, and be refused. */
+  private ClusterStatus askForStatus() {
+    String named = invocation.variable(ConnectionOptions.CREDENTIAL_VARIABLE);
+    Path file = ports.credential != null || named.isEmpty() ? ports.credential : Path.of(named);
+    ClientOptions options =
+        cluster.clientOptions().withCredential(file == null ? null : Credential.read(file));
+    try (Permacode client = Permacode.connect(cluster.addresses(), options)) {
+      return client.context().ask(new CatalogRequest.Status(false));
     }
   }
 
@@ -181,7 +217,8 @@ final class WorkerCommand implements Callable<Integer> {
                 .withStateFolder(StateFolder.find(invocation.environment()).orElse(null)),
             allowed,
             Runtime.getRuntime().maxMemory());
-    try (Worker worker = new Worker(settings, heap)) {
+    try (Worker worker = new Worker(settings, heap);
+        var _ = rehearse(worker::clusterStatus, worker::hasWorked, settings.security())) {
       awaitSignalOrRestart(worker::isIdle);
     }
   }

@@ -58,6 +58,7 @@ public final class LocalWorker implements Closeable {
   private int umask;
   private boolean isStopping;
   private volatile @Nullable Call current;
+  private volatile boolean hasWorked;
 
   public LocalWorker(String socketPrefix, IdleHeap heap, ToIntBiFunction<Invocation, Exit> commands)
       throws IOException {
@@ -110,6 +111,10 @@ public final class LocalWorker implements Closeable {
     }
   }
 
+  public boolean hasWorked() {
+    return hasWorked;
+  }
+
   public boolean isIdle() {
     return current == null;
   }
@@ -150,6 +155,7 @@ public final class LocalWorker implements Closeable {
       return begun;
     }
     Call call = admit(Circumstances.of(pid));
+    hasWorked = true;
     require(current == null && !isStopping, "the worker is busy");
     require(Files.deleteIfExists(socket.offerOf(pid)), "it has tired of waiting");
     calls.put(pid, call);

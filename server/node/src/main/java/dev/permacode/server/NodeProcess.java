@@ -19,8 +19,10 @@ import dev.permacode.net.Service;
 import dev.permacode.server.priority.ReadsFirst;
 import dev.permacode.server.replica.Membership;
 import dev.permacode.server.witness.Witness;
+import dev.permacode.server.witness.WitnessInMemory;
 import dev.permacode.storage.DirectDisk;
 import dev.permacode.storage.Headroom;
+import dev.permacode.storage.VolatileDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Node} on real sockets, threads and files. */
@@ -62,6 +65,27 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
+  /** Starts a node whose files and witness are in memory, for a rehearsal. */
+  public static NodeProcess inMemory(
+      NodeOptions options, PortSecurity security, Scheduler scheduler) {
+    NodeProcess process = new NodeProcess();
+    try {
+      process.run(
+          options,
+          security,
+          scheduler,
+          process.listen(options, security, scheduler),
+          new VolatileDisk(),
+          new VolatileDisk(),
+          new WitnessInMemory().open(),
+          _ -> {});
+      return process;
+    } catch (RuntimeException e) {
+      process.close();
+      throw e;
+    }
+  }
+
   private void open(Path folder, NodeOptions options, PortSecurity security, Witness witness)
       throws IOException {
     Path data = createDurably(folder.resolve("data"));
@@ -76,16 +100,42 @@ public final class NodeProcess implements AutoCloseable {
       throw PermacodeException.invalid("Another node is using " + folder + ".");
     }
     Scheduler scheduler = ReadsFirst.whereItIsSafe();
+    NettyTransport transport = listen(options, security, scheduler);
+
+    Path catalogFolder = createDurably(folder.resolve("catalog"));
+    if (!Membership.isNew(disk) && !FirstFormat.isConverted(catalogFolder, scheduler)) {
+      FullStop.require(options, scheduler, transport);
+    }
+    run(
+        options,
+        security,
+        scheduler,
+        transport,
+        disk,
+        new DirectDisk(catalogFolder, options.memoryBytes()),
+        witness,
+        setup -> FirstFormat.convert(catalogFolder, setup, scheduler));
+  }
+
+  private NettyTransport listen(NodeOptions options, PortSecurity security, Scheduler scheduler) {
     int networkThreads =
         Math.clamp(options.memoryBytes() >> 28, 1, Math.ceilDiv(scheduler.parallelism(), 4));
     NettyTransport transport =
         new NettyTransport(networkThreads, security.credential().orElse(null));
     started.push(transport);
     transport.listen(options.address(), security, this::route, options.memoryBytes() / 16);
-    Path catalogFolder = createDurably(folder.resolve("catalog"));
-    if (!Membership.isNew(disk) && !FirstFormat.isConverted(catalogFolder, scheduler)) {
-      FullStop.require(options, scheduler, transport);
-    }
+    return transport;
+  }
+
+  private void run(
+      NodeOptions options,
+      PortSecurity security,
+      Scheduler scheduler,
+      NettyTransport transport,
+      Disk disk,
+      Disk catalogDisk,
+      Witness witness,
+      Consumer<Setup> convertOldLog) {
     Setup setup =
         Setup.of(
                 options.address(),
@@ -93,7 +143,6 @@ public final class NodeProcess implements AutoCloseable {
                 Membership.isNew(disk),
                 options.memoryBytes())
             .withAllNodes(options.allNodes());
-    Disk catalogDisk = new DirectDisk(catalogFolder, options.memoryBytes());
     Node node =
         new Node(
             security.credential().map(options::withPapersOf).orElse(options),
@@ -103,7 +152,7 @@ public final class NodeProcess implements AutoCloseable {
             witness,
             machine -> {
               // Not before the node has found that it understands the rest of the folder.
-              FirstFormat.convert(catalogFolder, setup, scheduler);
+              convertOldLog.accept(setup);
               RaftConsensus consensus =
                   RaftConsensus.start(setup, scheduler, transport, catalogDisk, machine);
               started.push(consensus);

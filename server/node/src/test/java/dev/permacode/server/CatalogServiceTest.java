@@ -18,6 +18,7 @@ import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.lease.Leases;
+import dev.permacode.server.witness.WitnessInMemory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -27,6 +27,7 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.net.NettyTransport;
+import dev.permacode.server.witness.WitnessInMemory;
 import dev.permacode.testkit.Ports;
 import dev.permacode.testkit.Rights;
 import java.lang.reflect.Array;

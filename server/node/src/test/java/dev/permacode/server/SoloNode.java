@@ -8,6 +8,7 @@ import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.env.Transport;
+import dev.permacode.server.witness.WitnessInMemory;
 import dev.permacode.storage.DirectDisk;
 import java.nio.file.Path;
 import java.util.List;

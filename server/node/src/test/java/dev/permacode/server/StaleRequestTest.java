@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.server.witness.WitnessInMemory;
 import dev.permacode.testkit.InlineScheduler;
 import java.nio.file.Path;
 import java.time.Duration;

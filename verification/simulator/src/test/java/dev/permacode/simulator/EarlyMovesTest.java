@@ -97,7 +97,7 @@ class EarlyMovesTest {
         IntStream.range(0, WRITERS)
             .mapToObj(part -> writers.get(part).start(_ -> write(opened.get(part), hour, part)))
             .toList();
-    parts.forEach(scene::finish);
+    parts.forEach(part -> assertThat(scene.finish(part)).isCompleted());
     Duration took = scene.since(start);
     assertThat(parts.getFirst().resultNow().size()).isEqualTo((long) hour * WRITERS * ROWS);
     scene.world.runFor(Duration.ofSeconds(2));

@@ -10,6 +10,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyServer;
@@ -70,7 +71,7 @@ public final class Worker implements AutoCloseable {
   private final Map<String, DiskProbe> rootProbes = new HashMap<>();
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("worker-timer").factory());
+          3, Thread.ofPlatform().daemon().name("worker-timer").factory());
   private final Map<Long, WorkerJob> jobs = new HashMap<>();
 
   /** The last jobs that ended here by themselves. A Join may have crossed their answers. */
@@ -83,6 +84,7 @@ public final class Worker implements AutoCloseable {
   private final NettyServer server;
   private final CatalogClient catalog;
   private String standing = "";
+  private boolean hasWorked;
 
   public Worker(Settings settings, IdleHeap heap) {
     this(settings, heap, DiskProbe.ofSpillFolder(settings.client.spillFolder()));
@@ -112,6 +114,8 @@ public final class Worker implements AutoCloseable {
             Service.whole(this::handle),
             settings.memoryBytes / 8);
     timers.execute(this::announce);
+    NodeConnections connections = new NodeConnections(transport, this::clusterStatus);
+    var _ = timers.scheduleWithFixedDelay(connections::renew, 1, 20, TimeUnit.SECONDS);
     var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 5, 5, TimeUnit.SECONDS);
   }
 
@@ -223,6 +227,7 @@ public final class Worker implements AutoCloseable {
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
       WatchedTransport activity = new WatchedTransport(transport);
       Permacode client = Permacode.connect(activity, settings.cluster, options);
+      hasWorked = true;
       jobs.put(id, new WorkerJob(client, activity, known, pipeline, guard, caller));
     }
     WorkerJob job = jobs.get(id);
@@ -259,6 +264,15 @@ public final class Worker implements AutoCloseable {
       // Not before the answer has left, since a collection stops every thread.
       var _ = timers.schedule(heap::tidy, 50, TimeUnit.MILLISECONDS);
     }
+  }
+
+  public synchronized boolean hasWorked() {
+    return hasWorked;
+  }
+
+  /** It doesn't wake a resting cluster. */
+  public ClusterStatus clusterStatus() {
+    return catalog.call(new CatalogRequest.Status(false), ABANDONED_AFTER);
   }
 
   public synchronized boolean isIdle() {

@@ -1,22 +1,20 @@
-package dev.permacode.server;
+package dev.permacode.server.witness;
 
-import dev.permacode.server.witness.Witness;
-import dev.permacode.server.witness.WitnessStore;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The files of a default witness, for nodes inside the test's JVM. */
-final class WitnessInMemory implements WitnessStore {
+/** The files of a default witness, for nodes that don't outlast their process. */
+public final class WitnessInMemory implements WitnessStore {
   private final Map<String, byte[]> files = new ConcurrentHashMap<>();
   private final Map<String, WitnessInMemory> folders = new ConcurrentHashMap<>();
 
-  Witness open() {
+  public Witness open() {
     return Witness.byDefault(this, () -> false);
   }
 
-  void empty() {
+  public void empty() {
     files.clear();
     folders.values().forEach(WitnessInMemory::empty);
   }

@@ -1,0 +1,108 @@
+package dev.permacode.cli.rehearsal;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.security.PortSecurity;
+import dev.permacode.net.NettyTransport;
+import dev.permacode.server.NodeOptions;
+import dev.permacode.server.NodeProcess;
+import dev.permacode.storage.VolatileDisk;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Two nodes in this process, with their files in memory. They listen on loopback, and are guarded
+ * as the process's own ports are, so that TLS is rehearsed too.
+ */
+public final class MadeUpCluster implements AutoCloseable {
+  private static final int NODES = 2;
+  private static final int SHARDS = 32;
+
+  /** Only sizes buffers and threads as on a real node. The loads are too small to use it. */
+  private static final long HEAP_BYTES = 512 << 20;
+
+  private static final long CACHE_BYTES = 64 << 20;
+
+  private final UnloggedScheduler scheduler = new UnloggedScheduler();
+  private final List<NodeProcess> nodes = new ArrayList<>();
+  private final NettyTransport transport;
+  private final Address seed;
+  final Permacode client;
+
+  MadeUpCluster(PortSecurity security) throws IOException {
+    this.seed = freeAddress();
+    this.transport = new NettyTransport(1, security.credential().orElse(null));
+    this.client =
+        Permacode.over(
+            scheduler,
+            transport,
+            new VolatileDisk(),
+            List.of(seed),
+            ClientOptions.defaults()
+                .withMemoryBytes(128 << 20)
+                .withTimeout(Duration.ofSeconds(20)));
+    try {
+      while (nodes.size() < NODES) {
+        NodeOptions options =
+            NodeOptions.defaults(nodes.isEmpty() ? seed : freeAddress(), List.of(seed))
+                .withMemory(HEAP_BYTES, CACHE_BYTES);
+        nodes.add(
+            scheduler.join(
+                scheduler.fork(() -> NodeProcess.inMemory(options, security, scheduler))));
+      }
+      client.init();
+      while (client.status().nodes().stream().filter(node -> node.up()).count() < NODES) {
+        scheduler.sleep(Duration.ofMillis(50));
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private static Address freeAddress() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
+      return new Address(loopback.getHostAddress(), socket.getLocalPort());
+    }
+  }
+
+  Address address() {
+    return seed;
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  Dictionary create(String name, MadeUpIds ids) {
+    return client.create(
+        name,
+        DictionaryOptions.defaults().withShards(SHARDS).withReplicas(NODES).withKind(ids.kind));
+  }
+
+  @Override
+  public void close() {
+    var _ =
+        scheduler.despiteInterrupt(
+            () -> {
+              client.close();
+              transport.close();
+              scheduler.join(scheduler.fork(this::closeNodes));
+              return true;
+            });
+  }
+
+  private boolean closeNodes() {
+    nodes.reversed().forEach(NodeProcess::close);
+    return true;
+  }
+}

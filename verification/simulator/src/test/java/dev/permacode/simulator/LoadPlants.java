@@ -19,12 +19,14 @@ final class LoadPlants {
               new Edit("server.replica.GroupSearch", "PIECE_STRINGS = 256", "PIECE_STRINGS = 0")),
           new Plant(
               "R5 a segment takes the strings of every run that shares a slice",
+              "test SharedSlicesTest runsOutsideTheCrewAddNothingAndTheOthersGetTheirOwnCodes",
               new Edit(
                   "server.replica.Candidates",
                   "it.getValue().size() == it.getKey().sharers",
                   "true")),
           new Plant(
               "R2 pieces that share a slice get the codes of its first strings",
+              "test SharedSlicesTest runsOutsideTheCrewAddNothingAndTheOthersGetTheirOwnCodes",
               new Edit("server.replica.Candidates", "members == null ? i : members[i]", "i")),
           new Plant(
               "R5 a piece is sent again with its hits in place of its misses",

@@ -56,7 +56,8 @@ public final class MadeUpCluster implements AutoCloseable {
                 .withMemory(HEAP_BYTES, CACHE_BYTES);
         nodes.add(
             scheduler.join(
-                scheduler.fork(() -> NodeProcess.inMemory(options, security, scheduler))));
+                scheduler.fork(
+                    () -> NodeProcess.inMemory(options, security, scheduler, VolatileDisk::new))));
       }
       client.init();
       while (client.status().nodes().stream().filter(node -> node.up()).count() < NODES) {

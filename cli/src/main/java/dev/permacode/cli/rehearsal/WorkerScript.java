@@ -58,8 +58,8 @@ public record WorkerScript(
         run(
             cluster,
             folder,
-            "load %s %s-%d %s-0 --column value --codes-only --out codes --json"
-                .formatted(again, name, step, name));
+            "load %s %s-%d --column value --codes-only --out codes --json"
+                .formatted(again, name, step));
         Folders.delete(folder.resolve("codes"));
       }
       var _ = cluster.client.drop(again);

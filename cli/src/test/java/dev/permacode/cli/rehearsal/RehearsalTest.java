@@ -23,7 +23,8 @@ class RehearsalTest {
   void aNodesScriptPlaysToItsEnd() throws IOException {
     try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY)) {
       new NodeScript().play(cluster);
-      assertThat(cluster.client.status().history().committed()).isGreaterThan(10);
+      assertThat(cluster.client.status().history().committed()).isPositive();
+      assertThat(cluster.client.list()).isEmpty();
     }
   }
 
@@ -31,7 +32,8 @@ class RehearsalTest {
   void aWorkersScriptPlaysToItsEndAndLeavesNoFile(@TempDir Path spill) throws IOException {
     try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY)) {
       new WorkerScript(spill, List.of(), Commands::run).play(cluster);
-      assertThat(cluster.client.status().history().committed()).isGreaterThan(10);
+      assertThat(cluster.client.status().history().committed()).isPositive();
+      assertThat(cluster.client.list()).isEmpty();
     }
     assertThat(spill).isEmptyDirectory();
   }

@@ -22,7 +22,6 @@ import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessInMemory;
 import dev.permacode.storage.DirectDisk;
 import dev.permacode.storage.Headroom;
-import dev.permacode.storage.VolatileDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -35,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Node} on real sockets, threads and files. */
@@ -65,9 +65,9 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  /** Starts a node whose files and witness are in memory, for a rehearsal. */
+  /** Starts a node on disks and a witness that are in memory, for a rehearsal. */
   public static NodeProcess inMemory(
-      NodeOptions options, PortSecurity security, Scheduler scheduler) {
+      NodeOptions options, PortSecurity security, Scheduler scheduler, Supplier<Disk> disks) {
     NodeProcess process = new NodeProcess();
     try {
       process.run(
@@ -75,8 +75,8 @@ public final class NodeProcess implements AutoCloseable {
           security,
           scheduler,
           process.listen(options, security, scheduler),
-          new VolatileDisk(),
-          new VolatileDisk(),
+          disks.get(),
+          disks.get(),
           new WitnessInMemory().open(),
           _ -> {});
       return process;

@@ -79,6 +79,7 @@ import picocli.CommandLine.ScopeType;
       Check.class,
       Read.class,
       Tally.class,
+      RecordTimeline.class,
       MergeTimelines.class
     })
 public final class Bench {

@@ -19,9 +19,13 @@ public record HourRecord(CommandRun command, List<MachineRecord> machines) {
   public void write(Path folder) throws IOException {
     JsonMapper.shared().writeValue(Files.createDirectories(folder).resolve(COMMAND_FILE), command);
     for (MachineRecord machine : machines) {
-      JsonMapper.shared()
-          .writeValue(folder.resolve(MACHINE_PREFIX + machine.name() + ".json"), machine);
+      write(machine, folder);
     }
+  }
+
+  public static void write(MachineRecord machine, Path folder) throws IOException {
+    Path file = Files.createDirectories(folder).resolve(MACHINE_PREFIX + machine.name() + ".json");
+    JsonMapper.shared().writeValue(file, machine);
   }
 
   public static HourRecord read(Path folder) throws IOException {

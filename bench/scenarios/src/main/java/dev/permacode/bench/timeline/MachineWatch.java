@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 /** Records one machine during one load: samples from /proc, and its processes' logs. */
 public final class MachineWatch implements AutoCloseable {
   private static final Duration SAMPLE_EVERY = Duration.ofMillis(20);
+  private static final double SECONDS_BEFORE_A_LOAD = 1;
   private static final Pattern LOG_LINE = Pattern.compile("(\\d{4}-\\S+) \\S+ (\\S+): (.*)");
   private static final String PHASE_LOGGER = "dev.permacode.phases";
 
@@ -61,30 +62,78 @@ public final class MachineWatch implements AutoCloseable {
 
   /** Has the lines that were logged while it sampled. */
   public MachineRecord toRecord() throws IOException {
-    Map<String, MachineRecord.End> ends = new TreeMap<>();
-    List<String> notes = new ArrayList<>();
+    return toRecord(0, times.size());
+  }
+
+  /** Samples until so many loads have ended, and returns a record of each. */
+  public List<MachineRecord> recordLoads(int loads, double secondsAfter) throws IOException {
+    // Reading the logs after each sample would cost more than the samples do.
+    while (timesOf(LoadPhase.WRITE).size() < loads) {
+      sampleFor(secondsAfter);
+    }
+    sampleFor(secondsAfter);
+    List<Double> begun = timesOf(LoadPhase.BEGIN);
+    List<Double> written = timesOf(LoadPhase.WRITE);
+    List<MachineRecord> records = new ArrayList<>();
+    for (int load = 0; load < loads; load++) {
+      double from = begun.get(load) - SECONDS_BEFORE_A_LOAD;
+      records.add(toRecord(samplesBefore(from), samplesBefore(written.get(load) + secondsAfter)));
+    }
+    return records;
+  }
+
+  private void sampleFor(double seconds) throws IOException {
+    double end = now() + seconds;
+    sampleUntil(() -> now() > end);
+  }
+
+  private int samplesBefore(double time) {
+    return (int) times.stream().filter(it -> it < time).count();
+  }
+
+  private List<Double> timesOf(LoadPhase phase) throws IOException {
+    return linesBetween(times.getFirst(), times.getLast()).stream()
+        .filter(line -> line.isPhase && line.text.startsWith(phase + " "))
+        .map(Line::time)
+        .toList();
+  }
+
+  private record Line(double time, boolean isPhase, String text) {}
+
+  private List<Line> linesBetween(double from, double to) throws IOException {
+    List<Line> lines = new ArrayList<>();
     for (Path log : machine.logs()) {
       for (String text : Files.readAllLines(log)) {
         Matcher line = LOG_LINE.matcher(text);
         double time = line.matches() ? secondsOf(Instant.parse(line.group(1) + "Z")) : 0;
-        if (time < times.getFirst() || time > times.getLast()) {
-          continue;
+        if (time >= from && time <= to) {
+          lines.add(new Line(time, line.group(2).equals(PHASE_LOGGER), line.group(3)));
         }
-        if (line.group(2).equals(PHASE_LOGGER)) {
-          String[] words = line.group(3).split(" ", -1);
-          ends.put(words[0], new MachineRecord.End(time, Long.parseLong(words[1])));
-        } else {
-          notes.add(line.group(3));
-        }
+      }
+    }
+    return lines;
+  }
+
+  private MachineRecord toRecord(int from, int to) throws IOException {
+    Map<String, MachineRecord.End> ends = new TreeMap<>();
+    List<String> notes = new ArrayList<>();
+    for (Line line : linesBetween(times.get(from), times.get(to - 1))) {
+      if (line.isPhase) {
+        String[] words = line.text.split(" ", -1);
+        ends.put(words[0], new MachineRecord.End(line.time, Long.parseLong(words[1])));
+      } else {
+        notes.add(line.text);
       }
     }
     Map<Counter, double[]> columns = new EnumMap<>(Counter.class);
     for (Counter counter : Counter.values()) {
       columns.put(
           counter,
-          samples.stream().mapToDouble(it -> Objects.requireNonNull(it.get(counter))).toArray());
+          samples.subList(from, to).stream()
+              .mapToDouble(it -> Objects.requireNonNull(it.get(counter)))
+              .toArray());
     }
-    double[] allTimes = times.stream().mapToDouble(Double::doubleValue).toArray();
+    double[] allTimes = times.subList(from, to).stream().mapToDouble(Double::doubleValue).toArray();
     return new MachineRecord(
         machine.name(), host, machine.cores().size(), ends, notes, allTimes, columns);
   }

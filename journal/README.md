@@ -120,6 +120,7 @@ A page describes the product as it was when the page was written, so its names a
 - [The hour's fixed cost on many machines, and small loads](hour-at-scale.md)
 - [The hour on many warm workers](many-workers.md)
 - [Where the hour's time goes](where-the-time-goes.md)
+- [Halving the hour on a fleet](fleet-hour.md)
 - [What the fixes after the third release cost the hour](cost-of-the-fixes.md)
 - [Upgrading from each release](release-check.md)
 

@@ -43,6 +43,7 @@ A page describes the product as it was when the page was written, so its names a
 - [The index: sorted runs with filters, or one table](index.md)
 - [An index that is built from the strings](index-runs.md)
 - [Filters for an index that has outgrown the cache](filters.md)
+- [One old level for each shard, in slices](old-level.md)
 - [The node's own cache](cache.md)
 - [Reads that fill a quick disk](quick-disks.md)
 - [Merging pack files in tiers](pack-tiers.md)

@@ -95,6 +95,8 @@ Listing that was most of the work. Each item got the cheapest independent witnes
 | A slab that is found on disk | The same check, before it proves a miss. The node remembers that while the file is unchanged. | `server/replica/CheckLog` |
 | A run of the index | It is read back against a sum that was made from checked strings, or from the runs that it merges. A file that has changed since is rebuilt. | `storage/index/RunScan` |
 | A pair that small reads will repeat | A second search that finds the same pair, and then a checksum | `storage/cache/PopularTable` |
+| A level's slices | Each is read back against a sum made from checked strings and the slice before. Together, their values and fingerprints must make the outline's sums. A rebuilt one must have the sum that the outline records. | `storage/index/LevelBuilder` |
+| A level's outline | It is read back against a sum made from checked strings, and again in each process before it proves a miss. Each search copies and checks its own pages. | `storage/index/LevelOutline` |
 | A run's filter | Each entry passes it as it is cached, and those make the run's sum | `storage/index/RunFilter` |
 | A cached pair, before it has its checksum | The code and the string's hash, noted as it was found | `storage/RecentStrings` |
 | Which strings the runs cover | They have no gap, and the chain's digests | `storage/ShardIndex` |

@@ -9,6 +9,8 @@ import dev.permacode.monitor.Monitor;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.NodeProcess;
+import dev.permacode.storage.FoldPolicy;
+import dev.permacode.storage.MergePolicy;
 import dev.permacode.store.Locations;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,13 +96,21 @@ final class NodeCommand implements Callable<Integer> {
     return Math.max(budget / 32, budget - heap - JVM_BYTES - budget / 12);
   }
 
+  /** Tests set the property, so that a shard of a few strings has an old level. */
+  private static FoldPolicy foldPolicy() {
+    return Optional.ofNullable(Integer.getInteger("permacode.sliceEntries"))
+        .map(FoldPolicy::early)
+        .orElse(FoldPolicy.DEFAULT);
+  }
+
   @Override
   public Integer call() throws Exception {
     UsageException.check(!data.isEmpty(), "--data is empty.");
     NodeOptions options =
         timings
             .applyTo(NodeOptions.defaults(Objects.requireNonNull(listen), List.copyOf(seeds)))
-            .withAllNodes(List.copyOf(allNodes));
+            .withAllNodes(List.copyOf(allNodes))
+            .withPolicies(MergePolicy.DEFAULT, foldPolicy());
     UsageException.check(
         seeds.contains(listen) || !List.of("0.0.0.0", "::").contains(options.address().host()),
         "Others dial the --listen address, so give this machine's own, as --seeds would spell it.");

@@ -25,11 +25,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -122,6 +124,56 @@ final class StoredClusterTest extends StoredClusterBench {
           loadMore(dictionary, answers);
         }
       }
+    }
+  }
+
+  /** An index file counts only with the time that its name ends in, which Git does not keep. */
+  private void giveIndexesTheirTimes(TestCluster cluster) throws IOException {
+    for (Path file : filesNamed(cluster.folder(), ".*\\.index")) {
+      String time = file.getFileName().toString().replaceAll(".*-|\\.index", "");
+      Files.setLastModifiedTime(
+          file, FileTime.from(Long.parseLong(time, 16), TimeUnit.NANOSECONDS));
+    }
+  }
+
+  /** A fold of such tiny slices writes dozens of files, so nearly any moment is inside one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2", "3-0.4.0", "4-0.5.0", "5"})
+  void itsFirstFoldsMayBeKilled(String format) throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat(format);
+    try (TestCluster cluster = new TestCluster()) {
+      copyToFreePorts(stored, cluster);
+      giveIndexesTheirTimes(cluster);
+      StoredCluster.copy(stored.outputs(), folder, ".*");
+      if (showsAsACopy(stored)) {
+        start(stored, cluster);
+        cluster.stop().succeeded();
+      }
+      cluster.useJavaOptions("-Dpermacode.sliceEntries=16");
+      File data = cluster.folder().resolve("node-0/data").toFile();
+      List<String> before = List.of(data.list());
+      startAndKillWhen(
+          cluster,
+          () ->
+              data.list((_, name) -> name.endsWith(".index") && !before.contains(name)).length > 8);
+      cluster.start().succeeded();
+      Path log = cluster.folder().resolve("node-0.log");
+      try (Permacode client = Permacode.connect(cluster.address())) {
+        for (Answers answers : stored.answers()) {
+          Dictionary dictionary = client.dictionary(answers.name());
+          if (answers.values().size() > 16 * dictionary.shards()) {
+            Cli.waitUntil(() -> Files.readString(log).contains(" of '" + answers.name() + "': "));
+          }
+          assertVersions(stored, dictionary, answers);
+          readWhole(dictionary, answers, answers.versions().getFirst());
+          readWhole(dictionary, answers, answers.versions().getLast());
+          loadMore(dictionary, answers);
+        }
+      }
+      assertThat(log)
+          .content()
+          .contains("Folded the index")
+          .doesNotContain("built again", "disagree");
     }
   }
 

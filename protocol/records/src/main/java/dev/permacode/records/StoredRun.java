@@ -1,6 +1,7 @@
 package dev.permacode.records;
 
 import dev.permacode.core.wire.Tag;
+import java.util.Optional;
 
 /**
  * A run of a shard's index: an entry for each string of some whole segments in a row, which take
@@ -9,6 +10,7 @@ import dev.permacode.core.wire.Tag;
  * @param lowBits how many bits of each fingerprint are stored as they are
  * @param sum a digest of its entries and its outline, made from the strings
  * @param tagged whether its pages have the larger form that is quicker to probe
+ * @param slice present if it has only a share of those strings
  */
 public record StoredRun(
     @Tag(1) int shard,
@@ -23,7 +25,14 @@ public record StoredRun(
     @Tag(10) int outlineBytes,
     @Tag(11) long salt,
     @Tag(12) long sum,
-    @Tag(13) boolean tagged) {
+    @Tag(13) boolean tagged,
+    @Tag(value = 900, since = 6) Optional<Slice> slice) {
+
+  /**
+   * A run's place in a {@link StoredLevel}: it has the strings below {@code endRank} whose
+   * fingerprints in the shard start with the {@code bits} of its {@code number}.
+   */
+  public record Slice(@Tag(1) int number, @Tag(2) int bits, @Tag(3) long endRank) {}
 
   /** What an entry leads to. */
   public enum Target {

@@ -4,6 +4,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.security.Credential;
+import dev.permacode.storage.FoldPolicy;
 import dev.permacode.storage.MergePolicy;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Optional;
  * @param scrubEvery how often every stored page is checked
  * @param fanOut how many nodes this one, as leader, talks to without relays
  * @param mergePolicy which pack files are merged; only tests change it
+ * @param foldPolicy when indexes are folded into an old level; only tests change it
  * @param papers what it tells the leader of its credential, if it has one
  */
 public record NodeOptions(
@@ -39,6 +41,7 @@ public record NodeOptions(
     Duration scrubEvery,
     int fanOut,
     MergePolicy mergePolicy,
+    FoldPolicy foldPolicy,
     Optional<Reply.Papers> papers) {
 
   private static final long DEFAULT_CACHE_BYTES = 64 << 20;
@@ -56,6 +59,7 @@ public record NodeOptions(
         Duration.ofHours(24),
         Tree.FAN_OUT,
         MergePolicy.DEFAULT,
+        FoldPolicy.DEFAULT,
         Optional.empty());
   }
 
@@ -81,6 +85,7 @@ public record NodeOptions(
         scrubEvery,
         fanOut,
         mergePolicy,
+        foldPolicy,
         papers);
   }
 
@@ -97,6 +102,7 @@ public record NodeOptions(
         scrubEvery,
         fanOut,
         mergePolicy,
+        foldPolicy,
         papers);
   }
 
@@ -117,6 +123,7 @@ public record NodeOptions(
         scrubEvery,
         fanOut,
         mergePolicy,
+        foldPolicy,
         papers);
   }
 
@@ -133,6 +140,7 @@ public record NodeOptions(
         scrubEvery,
         fanOut,
         mergePolicy,
+        foldPolicy,
         papers);
   }
 
@@ -149,6 +157,7 @@ public record NodeOptions(
         scrubEvery,
         fanOut,
         mergePolicy,
+        foldPolicy,
         papers);
   }
 
@@ -165,6 +174,7 @@ public record NodeOptions(
         value,
         fanOut,
         mergePolicy,
+        foldPolicy,
         papers);
   }
 
@@ -184,6 +194,7 @@ public record NodeOptions(
         scrubEvery,
         fanOut,
         mergePolicy,
+        foldPolicy,
         Optional.of(value));
   }
 
@@ -200,10 +211,11 @@ public record NodeOptions(
         scrubEvery,
         value,
         mergePolicy,
+        foldPolicy,
         papers);
   }
 
-  public NodeOptions withMergePolicy(MergePolicy value) {
+  public NodeOptions withPolicies(MergePolicy merges, FoldPolicy folds) {
     return new NodeOptions(
         address,
         seeds,
@@ -215,7 +227,8 @@ public record NodeOptions(
         abandonAfter,
         scrubEvery,
         fanOut,
-        value,
+        merges,
+        folds,
         papers);
   }
 }

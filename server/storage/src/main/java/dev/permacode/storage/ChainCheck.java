@@ -5,7 +5,6 @@ import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
-import dev.permacode.storage.index.RunScan;
 import java.util.List;
 
 /** Checks a chain's slabs, its index, and that each of its strings encodes to its own code. */
@@ -39,15 +38,11 @@ final class ChainCheck {
     ShardHolding holding = holdings.shard(chain.links().getFirst().slab().header().shard());
     // A run that fails is built again, so it is no damage to report.
     Indexes indexes = holdings.indexes();
-    indexes.reading(
-        () ->
-            indexes
-                .viewFor(holding, chain, size, Integer.MAX_VALUE)
-                .runs()
-                .forEach(RunScan::check));
+    indexes.reading(() -> indexes.viewFor(holding, chain, size, Integer.MAX_VALUE).parts().check());
     ChainCheck check = new ChainCheck(holdings, ranks, holding.shard(), size);
     // Each segment asks all over the index.
     Ranges index = new Ranges();
+    holding.index.wantOutlines(index);
     holding.index.runs().forEach(run -> run.wantAll(index));
     holdings
         .cache()

@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.index.IndexRun;
+import dev.permacode.storage.index.OldLevel;
 import dev.permacode.storage.index.Outline.Cell;
 import dev.permacode.storage.index.Pairs;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 /**
  * Finds strings' codes, in any number of shards at once. Nearly every key that matches an entry is
  * a hit, so it is spared the later runs. The few that turn out not to be go through all runs again.
+ * Old levels are on the disk, so they come last, for the keys that no young run has.
  */
 final class FirstSearch {
 
@@ -84,6 +86,7 @@ final class FirstSearch {
       }
       searchRuns(parts, counts, starts, false);
     }
+    searchLevels(parts, counts);
     for (int i = 0; i < counts.length; i++) {
       finish(parts.get(i), counts[i]);
     }
@@ -138,6 +141,22 @@ final class FirstSearch {
     lookup.compareMatches(strings, hashes, this::note);
   }
 
+  private void searchLevels(List<Part> parts, long[] counts) {
+    List<LevelSearch.Question> questions = new ArrayList<>();
+    for (int i = 0; i < counts.length; i++) {
+      Part part = parts.get(i);
+      OldLevel level = part.view.parts().level().orElse(null);
+      if (level != null && level.isWhole() && counts[i] > 0) {
+        int[] keys =
+            IntStream.range(part.from, part.to).filter(key -> codes[key] <= Codes.NONE).toArray();
+        questions.add(new LevelSearch.Question(part.view.ranks(), level, keys, 0, keys.length));
+      }
+    }
+    if (!questions.isEmpty()) {
+      lookup.levels.search(questions, strings, hashes, this::note);
+    }
+  }
+
   private void note(int key, long code) {
     if (code == Codes.NONE) {
       differing.add(Pairs.of(key, 0));
@@ -154,7 +173,7 @@ final class FirstSearch {
     List<Lookup.Probe> probes = new ArrayList<>();
     for (int i = 0; i < ends.length; i++) {
       ShardIndex.View view = parts.get(i).view;
-      List<IndexRun> runs = view.runs();
+      List<IndexRun> runs = view.parts().young();
       if (starts[i] < ends[i] && depth < runs.size() && runs.get(depth).firstRank() < counts[i]) {
         probes.add(new Lookup.Probe(view.ranks(), runs.get(depth), starts[i], ends[i]));
       }

@@ -54,6 +54,7 @@ public final class IndexUpkeep {
   private final PackHoldings holdings;
   private final DictionarySpec spec;
   private final Indexes indexes;
+  private final Folds folds;
   private volatile Deadline rest;
   private volatile boolean failed;
 
@@ -65,13 +66,20 @@ public final class IndexUpkeep {
     this.holdings = holdings;
     this.spec = holdings.spec();
     this.indexes = holdings.indexes();
+    this.folds = new Folds(scheduler, holdings, this);
     this.rest = new Deadline(scheduler, Duration.ZERO);
+  }
+
+  /** A fold takes minutes, so another thread runs it. */
+  public Folds folds() {
+    return folds;
   }
 
   public boolean isDue() {
     if (rest.passed()) {
       return unfinished
           || indexes.hasNews
+          || holdings.shards().stream().anyMatch(LostSlices::canRebuild)
           || !holdings.shards().stream().allMatch(shard -> shard.index.endsWith(shard.chain()));
     }
     return !failed
@@ -81,9 +89,11 @@ public final class IndexUpkeep {
 
   /** Whether a search would have a long wait for runs that are being built or merged. */
   public boolean isFarBehind(ShardHolding shard) {
+    IndexParts parts = shard.index.parts();
     long versions = shard.chain().through().version() - shard.index.indexedThrough().version();
     return !failed
-        && (shard.index.runs().size() > MANY_VERSIONS + shard.index.end().rank() / MergeRule.LARGE
+        && (parts.young().size() > MANY_VERSIONS + parts.youngStrings() / MergeRule.LARGE
+            || LostSlices.canRebuild(shard)
             || (versions > MANY_VERSIONS && newStrings(shard) >= MANY_VERSIONS * MANY_STRINGS));
   }
 
@@ -105,6 +115,7 @@ public final class IndexUpkeep {
     try {
       indexes.hasNews = false;
       indexes.measure();
+      indexes.reading(() -> holdings.shards().forEach(indexes.lostSlices::rebuild));
       var _ = inFiles(shard -> building(shard, pace), threads, Integer.MAX_VALUE);
       Set<IndexFile> wasteful = wastefulFiles();
       unfinished = inFiles(shard -> merging(shard, wasteful, pace), threads, 2 * threads);
@@ -207,7 +218,7 @@ public final class IndexUpkeep {
                     output -> List.of(RunMerge.merge(inputs, compact, output, pace))));
   }
 
-  private static boolean hasShortStrings(Chain chain) {
+  static boolean hasShortStrings(Chain chain) {
     return chain.links().stream()
             .mapToLong(
                 link ->
@@ -218,8 +229,7 @@ public final class IndexUpkeep {
 
   /** The least used, until little of the rest is unused; and the smallest if there are many. */
   private Set<IndexFile> wastefulFiles() {
-    Map<IndexFile, Long> usage = indexes.usage();
-    usage.values().removeIf(used -> used == 0);
+    Map<IndexFile, Long> usage = indexes.usageByYoungRuns();
     Set<IndexFile> wasteful = new HashSet<>();
     long used = usage.values().stream().mapToLong(Long::longValue).sum();
     long excess =

@@ -11,8 +11,11 @@ import dev.permacode.storage.index.DamagedRun;
 import dev.permacode.storage.index.IndexFile;
 import dev.permacode.storage.index.IndexFileWriter;
 import dev.permacode.storage.index.IndexRun;
+import dev.permacode.storage.index.LevelOutline;
+import dev.permacode.storage.index.OldLevel;
 import dev.permacode.storage.index.RunMerge;
 import dev.permacode.storage.index.RunOutput;
+import dev.permacode.storage.index.SliceSorter;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -52,6 +56,14 @@ final class Indexes {
   /** More than an entry ever takes. */
   static final int BYTES_PER_ENTRY = 5;
 
+  /** A batch of a full slice's takes up to 64 MB of heap, and less beside a cache under 512 MB. */
+  private static final int BATCHES_PER_SLICE = 16;
+
+  private static final int CACHE_PER_SORTED_ENTRY = 128;
+  private static final int LEAST_BATCH = 1 << 9;
+
+  final LostSlices lostSlices;
+
   private final Scheduler scheduler;
   private final Cache cache;
   private final PackHoldings holdings;
@@ -76,21 +88,27 @@ final class Indexes {
     this.cache = holdings.cache();
     this.holdings = holdings;
     this.spec = holdings.spec();
+    this.lostSlices = new LostSlices(scheduler, holdings, this);
   }
 
-  /** Gives each shard the longest runs that its files have. */
+  /** Gives each shard the longest level and runs that its files have. */
   void open(List<String> names) {
     List<IndexRun> found = new ArrayList<>();
+    List<LevelOutline> outlines = new ArrayList<>();
     for (String name : names) {
       if (name.startsWith(spec.identity()) && name.endsWith(IndexFile.SUFFIX)) {
         try {
-          found.addAll(IndexFile.open(cache, name, spec));
+          IndexFile.Parts parts = IndexFile.open(cache, name, spec);
+          found.addAll(parts.runs());
+          parts.outline().ifPresent(outlines::add);
         } catch (PermacodeException e) {
           LOG.log(Level.WARNING, "{0} It will be built again.", e.getMessage());
           noteToDelete(name);
         }
       }
     }
+    outlines.sort(Comparator.comparingLong(outline -> -outline.end().rank()));
+    outlines.forEach(outline -> publish(outline, index -> index.addFound(outline)));
     found.sort(
         Comparator.comparingLong(IndexRun::firstRank).thenComparingLong(run -> -run.count()));
     publish(found);
@@ -138,29 +156,22 @@ final class Indexes {
             });
   }
 
-  /** Gives up a run, with all the others in its file. */
+  /** Gives up a run or an outline, with all else in its file. */
   void drop(DamagedRun damage) {
     LOG.log(Level.WARNING, "{0} It will be built again.", damage.getMessage());
-    IndexRun bad = damage.run();
-    for (ShardHolding shard : holdings.shards()) {
-      shard.index.dropFrom(
-          run -> run.equals(bad) || (bad.file().isPresent() && run.file().equals(bad.file())));
-    }
+    holdings.shards().forEach(shard -> shard.index.drop(damage));
     noteChange();
   }
 
   /** Gives up the files that have rotted on the disk, before a search needs them. */
   void checkOnDisk(LongConsumer pace) {
     for (IndexFile file : usage().keySet()) {
-      List<IndexRun> inUse = runsIn(file);
       try {
-        if (!inUse.isEmpty()) {
-          file.checkOnDisk(cache, inUse, pace);
-          readers.during(() -> checkOnce(file, pace));
-        }
+        partsIn(file).ifPresent(inUse -> file.checkOnDisk(cache, inUse, pace));
+        readers.during(() -> checkOnce(file, pace));
       } catch (DamagedRun e) {
         // One that a merge has replaced meanwhile is gone for a good reason.
-        if (!runsIn(file).isEmpty()) {
+        if (partsIn(file).isPresent()) {
           drop(e);
         }
       }
@@ -168,18 +179,24 @@ final class Indexes {
   }
 
   private boolean checkOnce(IndexFile file, LongConsumer pace) {
-    runsIn(file).forEach(run -> run.checkOnce(pace));
+    partsIn(file).ifPresent(inUse -> inUse.runs().forEach(run -> run.checkOnce(pace)));
     return true;
   }
 
-  private List<IndexRun> runsIn(IndexFile file) {
-    return runs().filter(run -> run.file().equals(Optional.of(file))).toList();
+  /** Those that are in use, if any is. */
+  private Optional<IndexFile.Parts> partsIn(IndexFile file) {
+    List<IndexRun> runs = runs().filter(run -> run.file().equals(Optional.of(file))).toList();
+    Optional<LevelOutline> outline = outlines().filter(it -> it.file().equals(file)).findAny();
+    return Optional.of(new IndexFile.Parts(runs, outline))
+        .filter(_ -> !runs.isEmpty() || outline.isPresent());
   }
 
   /** For a search of so many keys. It first builds any missing runs that are worth their time. */
   View viewFor(ShardHolding shard, Chain chain, long size, int keys) {
     shard.index.searchedKeys.addAndGet(keys);
-
+    if (shard.index.parts().lacksASlice()) {
+      orWithout(() -> lostSlices.rebuildOrDrop(shard));
+    }
     View view = shard.index.view(spec, chain);
     long missing = view.covered() == view.ranks().count() ? 0 : view.unindexed(size);
     if (missing == 0 || !isWorthIndexing(shard.index, view, missing, keys)) {
@@ -218,8 +235,13 @@ final class Indexes {
       }
       return;
     }
+    orWithout(() -> writeFile(toIndex * BYTES_PER_ENTRY, Priority.LOAD, building));
+  }
+
+  /** A search can do without what a full or failing disk won't take. */
+  private static void orWithout(Runnable building) {
     try {
-      writeFile(toIndex * BYTES_PER_ENTRY, Priority.LOAD, building);
+      building.run();
     } catch (PermacodeException e) {
       if (e.kind() == Kind.DAMAGED) {
         throw e;
@@ -228,14 +250,29 @@ final class Indexes {
     }
   }
 
-  /**
-   * Writes runs of up to so many bytes, and gives them to their shards. Strings have first call.
-   */
+  /** Writes runs of up to so many bytes, and gives them to their shards. */
   void writeFile(long bytes, Priority priority, Function<RunOutput, List<IndexRun>> writing) {
+    write(newFile(bytes, priority), writing);
+  }
+
+  /** For up to so many bytes. */
+  IndexFileWriter newFile(long bytes, Priority priority) {
+    requireRoom(bytes);
+    return new IndexFileWriter(scheduler, cache, spec, priority);
+  }
+
+  /** Strings have first call on the disk. */
+  void requireRoom(long bytes) {
     if (cache.disk().freeBytes() < 2 * bytes) {
       throw new PermacodeException(Kind.DISK_FULL, "There is no room for an index.");
     }
-    write(new IndexFileWriter(scheduler, cache, spec, priority), writing);
+  }
+
+  /** How many entries a {@link SliceSorter} holds, for slices of about this many. */
+  int batchFor(long sliceEntries) {
+    long share =
+        Math.min(sliceEntries / BATCHES_PER_SLICE, cache.capacity() / CACHE_PER_SORTED_ENTRY);
+    return (int) Math.max(LEAST_BATCH, share);
   }
 
   private void write(RunOutput output, Function<RunOutput, List<IndexRun>> writing) {
@@ -246,7 +283,19 @@ final class Indexes {
     }
   }
 
-  private synchronized void publish(List<IndexRun> runs) {
+  /** Takes in a fold's files. If their shard no longer wants them, they will be deleted. */
+  synchronized void publish(OldLevel level) {
+    publish(level.outline(), index -> index.addFolded(level));
+    publish(level.slices());
+  }
+
+  private synchronized void publish(LevelOutline outline, Consumer<ShardIndex> adding) {
+    holdings.find(outline.shard()).ifPresent(shard -> adding.accept(shard.index));
+    mayHaveUnusedFiles |= files.add(outline.file());
+  }
+
+  /** Takes in finished runs. The files of those that fit nowhere will be deleted. */
+  synchronized void publish(List<IndexRun> runs) {
     for (IndexRun run : runs) {
       holdings.find(run.shard()).ifPresent(shard -> shard.index.add(run));
       mayHaveUnusedFiles |= run.file().map(files::add).orElse(false);
@@ -260,11 +309,27 @@ final class Indexes {
     return holdings.shards().stream().flatMap(shard -> shard.index.runs().stream());
   }
 
-  /** Each file, with the bytes of its runs that are in use. */
+  private Stream<LevelOutline> outlines() {
+    return holdings.shards().stream()
+        .flatMap(shard -> shard.index.parts().level().stream())
+        .map(OldLevel::outline);
+  }
+
+  /** Each file, with the bytes of it that are in use. */
   synchronized Map<IndexFile, Long> usage() {
     Map<IndexFile, Long> usage = new LinkedHashMap<>();
     files.forEach(file -> usage.put(file, 0L));
     runs().forEach(run -> run.file().ifPresent(file -> usage.merge(file, run.bytes(), Long::sum)));
+    outlines().forEach(outline -> usage.put(outline.file(), outline.file().size()));
+    return usage;
+  }
+
+  /** The same for the files of young runs alone. */
+  Map<IndexFile, Long> usageByYoungRuns() {
+    Map<IndexFile, Long> usage = new LinkedHashMap<>();
+    holdings.shards().stream()
+        .flatMap(shard -> shard.index.parts().young().stream())
+        .forEach(run -> run.file().ifPresent(file -> usage.merge(file, run.bytes(), Long::sum)));
     return usage;
   }
 
@@ -314,6 +379,11 @@ final class Indexes {
       retired.put(file, readers.retire());
       toDelete.add(file.name());
     }
+  }
+
+  /** Whether the shard would still get what is built for it. */
+  synchronized boolean isInUse(ShardHolding shard) {
+    return !closed && holdings.find(shard.shard()).equals(Optional.of(shard));
   }
 
   synchronized void close() {

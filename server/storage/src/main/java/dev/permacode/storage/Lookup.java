@@ -28,7 +28,7 @@ final class Lookup {
   /** That distance is judged over so many strings, if they have it on average. */
   private static final int NEIGHBOURS = 32;
 
-  /** The wanted {@code from} to {@code to}, which are at least one, and where to look for them. */
+  /** The wanted {@code from} to {@code to}, and where to look for them. */
   record Probe(Ranks ranks, IndexRun run, int from, int to) {}
 
   /** Hears of each comparison. The code is {@link Codes#NONE} if the strings differ. */
@@ -42,6 +42,9 @@ final class Lookup {
   /** Pairs of a fingerprint and a key, which the search fills in. Those of a probe are sorted. */
   final Pairs wanted = new Pairs();
 
+  final StringSearch stored;
+  final LevelSearch levels;
+
   /** That of its reads. */
   Priority priority = Priority.LOAD;
 
@@ -50,7 +53,6 @@ final class Lookup {
 
   private final IndexRun.Copy copy;
   private final RunReader index;
-  private final StringSearch stored;
   private final Ranges ranges = new Ranges();
 
   private final Pairs matches = new Pairs();
@@ -68,6 +70,7 @@ final class Lookup {
             hash,
             copy == IndexRun.Copy.FIRST ? Slab::open : Slab::openAgain,
             holdings.indexes().hasOutgrownCache());
+    this.levels = new LevelSearch(this, shards);
   }
 
   /** Forgets the wanted and the matches. */
@@ -81,11 +84,39 @@ final class Lookup {
   /** Adds a match for each entry that has a key's fingerprint. */
   void probe(List<Probe> probes) {
     int count = wanted.count();
+    for (Probe probe : prepare(probes)) {
+      int before = matches.count();
+      addMatches(probe, matches);
+      if (matches.count() > before) {
+        matches.sortFrom(before);
+        groups.add(new Group(probe.ranks, probe.run, before, matches.count()));
+      }
+    }
+    wanted.cutTo(count);
+  }
+
+  /** Returns each probe with just the keys that pass its filter, once their pages are cached. */
+  List<Probe> prepare(List<Probe> probes) {
     List<Probe> narrowed = new ArrayList<>(probes);
     narrowed.replaceAll(this::narrow);
-    narrowed.removeIf(probe -> probe.from == probe.to);
-    probeRuns(narrowed);
-    wanted.cutTo(count);
+    for (Probe probe : narrowed) {
+      RunReader.wantGuide(probe.run, wanted, probe.from, probe.to, ranges);
+    }
+    fetch(ranges);
+    for (Probe probe : narrowed) {
+      if (probe.from < probe.to) {
+        index.want(probe.run, wanted, probe.from, probe.to, ranges);
+      }
+    }
+    fetch(ranges);
+    return narrowed;
+  }
+
+  /** Adds a pair of value and key for each entry that has the fingerprint of a prepared key. */
+  void addMatches(Probe probe, Pairs into) {
+    if (probe.from < probe.to) {
+      index.probe(probe.run, wanted, probe.from, probe.to, into);
+    }
   }
 
   /** To the keys that pass its run's filter, if there is one. They are added to the wanted. */
@@ -99,20 +130,10 @@ final class Lookup {
     return new Probe(probe.ranks, probe.run, first, wanted.count());
   }
 
-  private void probeRuns(List<Probe> probes) {
-    for (Probe probe : probes) {
-      index.want(probe.run, wanted, probe.from, probe.to, ranges);
-    }
-    ranges.prefetch();
-    cache.fetch(ranges, priority);
-    for (Probe probe : probes) {
-      int before = matches.count();
-      index.probe(probe.run, wanted, probe.from, probe.to, matches);
-      if (matches.count() > before) {
-        matches.sortFrom(before);
-        groups.add(new Group(probe.ranks, probe.run, before, matches.count()));
-      }
-    }
+  /** Brings the ranges into the cache, and clears the list. */
+  void fetch(Ranges needed) {
+    needed.prefetch();
+    cache.fetch(needed, priority);
   }
 
   /** Adds the keys {@code from} to {@code to} to the wanted, sorted. */
@@ -146,8 +167,7 @@ final class Lookup {
         wantCells(group, hashes);
       }
     }
-    ranges.prefetch();
-    cache.fetch(ranges, priority);
+    fetch(ranges);
     for (Group group : groups) {
       if (group.run.isExact()) {
         compareRanks(group, strings, outcome);

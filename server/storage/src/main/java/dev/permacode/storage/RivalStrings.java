@@ -148,7 +148,7 @@ final class RivalStrings {
   private IndexRun buildOwnRun() {
     Link link = Link.numberedFromOne(staged);
     ShardIndex.View bare =
-        new ShardIndex.View(new Ranks(new Chain(List.of(link), link.last())), List.of(), 0);
+        new ShardIndex.View(new Ranks(new Chain(List.of(link), link.last())), IndexParts.NONE, 0);
     try (RunOutput output = RunOutput.onHeap(staged.file().scheduler())) {
       List<IndexRun> runs = ShardIndex.build(spec, bare, Long.MAX_VALUE, output);
       output.finish(runs);

@@ -7,6 +7,7 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.index.IndexRun;
+import dev.permacode.storage.index.OldLevel;
 import dev.permacode.storage.index.Outline.Cell;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -56,10 +57,21 @@ final class SecondSearch {
     OpenBlock strings = misses.strings();
     long[] hashes = misses.hashes();
     long covered = Math.min(view.covered(), count);
+    Lookup.Outcome outcome = (key, code) -> requireMiss(misses, key, code);
+    OldLevel level = covered == 0 ? null : view.parts().level().orElse(null);
+    if (level != null) {
+      level.requireChecked();
+      lookup.levels.search(
+          List.of(new LevelSearch.Question(ranks, level, misses.keys(), from, to)),
+          strings,
+          hashes,
+          outcome);
+    }
+    long start = level == null ? 0 : level.end().rank();
     lookup.clear();
     lookup.want(hashes, misses.keys(), from, to);
-    lookup.probe(probesOf(view.runs(), covered, to - from));
-    lookup.compareMatches(strings, hashes, (key, code) -> requireMiss(misses, key, code));
+    lookup.probe(probesOf(view.parts().young(), start, covered, to - from));
+    lookup.compareMatches(strings, hashes, outcome);
     Cell rest = Cell.anywhereIn(covered, count);
     for (int i = from; covered < count && i < to; i++) {
       int key = misses.keys()[i];
@@ -67,9 +79,9 @@ final class SecondSearch {
     }
   }
 
-  private List<Lookup.Probe> probesOf(List<IndexRun> runs, long covered, int keys) {
+  private List<Lookup.Probe> probesOf(List<IndexRun> runs, long start, long covered, int keys) {
     List<Lookup.Probe> probes = new ArrayList<>();
-    for (long reached = 0; reached < covered; ) {
+    for (long reached = start; reached < covered; ) {
       if (probes.size() == runs.size() || runs.get(probes.size()).firstRank() != reached) {
         throw mismatch("The index of shard %d of '%s' has a gap.");
       }

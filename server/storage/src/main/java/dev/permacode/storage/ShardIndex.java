@@ -5,28 +5,31 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.storage.cache.Ranges;
+import dev.permacode.storage.index.DamagedRun;
 import dev.permacode.storage.index.IndexRun;
+import dev.permacode.storage.index.LevelOutline;
 import dev.permacode.storage.index.MergeRule;
+import dev.permacode.storage.index.OldLevel;
 import dev.permacode.storage.index.Outline.Boundary;
 import dev.permacode.storage.index.RunBuilder;
 import dev.permacode.storage.index.RunOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's index: runs that cover its first ranks with no gap. The list is replaced whole, so
- * readers need no lock. It may trail a chain, be ahead of it, or be left from a history that was
- * lost, so it counts only as far as the chain's digests vouch for it (R4).
+ * One shard's index. Its {@link IndexParts} are replaced whole, so readers need no lock. It may
+ * trail a chain, be ahead of it, or be left from a history that was lost, so it counts only as far
+ * as the chain's digests vouch for it (R4).
  */
 final class ShardIndex {
 
-  /** Runs that are known to have an entry for each of a chain's first {@code covered} strings. */
-  record View(Ranks ranks, List<IndexRun> runs, long covered) {
+  /** Parts that are known to have an entry for each of a chain's first {@code covered} strings. */
+  record View(Ranks ranks, IndexParts parts, long covered) {
     Boundary end() {
-      return endOf(runs);
+      return parts.end();
     }
 
     /** How many strings with codes up to {@code size} further runs could cover. */
@@ -41,7 +44,7 @@ final class ShardIndex {
   /** How many keys it has been searched for since its runs were last merged. */
   final AtomicLong searchedKeys = new AtomicLong();
 
-  private volatile List<IndexRun> runs = List.of();
+  private volatile IndexParts parts = IndexParts.NONE;
   private volatile @Nullable View lastView;
   private volatile Head indexedThrough;
   private @Nullable Permits building;
@@ -54,17 +57,31 @@ final class ShardIndex {
   /** Searches leave the runs below this rank to the upkeep, which may be merging them. */
   private long claimed;
 
+  /** Where the fold that is under way ends. No merge may join runs across it. */
+  private @Nullable Boundary foldEnd;
+
   ShardIndex(Head empty) {
     this.indexedThrough = empty;
   }
 
+  IndexParts parts() {
+    return parts;
+  }
+
+  /** The level's slices, and then the young runs. */
   List<IndexRun> runs() {
-    return runs;
+    return parts.runs();
   }
 
   /** Adds the tables that every probe needs before it can read a page of entries or a string. */
   void wantOutlines(Ranges ranges) {
-    runs.forEach(run -> run.wantOutline(ranges));
+    wantLevelOutline(ranges);
+    parts.young().forEach(run -> run.wantOutline(ranges));
+  }
+
+  /** Those of them that no search keeps on the heap: the level's, if there is one. */
+  void wantLevelOutline(Ranges ranges) {
+    parts.level().ifPresent(level -> level.wantOutlines(ranges));
   }
 
   /** The newest version that is known to need no more runs. */
@@ -77,17 +94,11 @@ final class ShardIndex {
   }
 
   Boundary end() {
-    return endOf(runs);
+    return parts.end();
   }
 
   boolean endsWith(Chain chain) {
-    return endOf(runs).digest() == chain.digest();
-  }
-
-  private static Boundary endOf(List<IndexRun> runs) {
-    return runs.isEmpty()
-        ? Boundary.START
-        : new Boundary(runs.getLast().endRank(), runs.getLast().digest());
+    return end().digest() == chain.digest();
   }
 
   /** Held by a search that builds runs, so that the others wait and don't do so too. */
@@ -102,32 +113,23 @@ final class ShardIndex {
   View view(DictionarySpec spec, Chain chain) {
     View known = lastView;
     boolean sameChain = known != null && known.ranks.chain() == chain;
-    if (known != null && sameChain && known.runs == runs) {
+    if (known != null && sameChain && known.parts == parts) {
       return known;
     }
     Ranks ranks = known != null && sameChain ? known.ranks : new Ranks(chain);
     while (true) {
-      List<IndexRun> current = runs;
-      Boundary shared = lastBoundary(current, ranks.count());
+      IndexParts current = parts;
+      Boundary shared = current.boundaryUpTo(ranks.count());
       if (SlabCheck.passesThrough(spec, ranks, shared)) {
-        if (endOf(current).rank() >= ranks.count()) {
+        if (current.end().rank() >= ranks.count()) {
           indexedThrough = chain.through();
         }
-        View view = new View(ranks, current, shared.rank());
+        View view = new View(ranks, current, current.lacksASlice() ? 0 : shared.rank());
         lastView = view;
         return view;
       }
       dropFrom(shared.rank() - 1);
     }
-  }
-
-  private static Boundary lastBoundary(List<IndexRun> runs, long upTo) {
-    for (IndexRun run : runs) {
-      if (run.endRank() > upTo) {
-        return run.outline(IndexRun.Copy.FIRST).boundaryUpTo(run, upTo);
-      }
-    }
-    return endOf(runs);
   }
 
   /**
@@ -146,8 +148,16 @@ final class ShardIndex {
     return builder.finish();
   }
 
-  /** Takes a run in place of those that it merges, or else at the end, if it fits either way. */
+  /**
+   * Takes a run in place of a lost slice or of those that it merges, or else at the end, if it fits
+   * in any such way.
+   */
   synchronized void add(IndexRun run) {
+    if (run.isSlice()) {
+      parts = new IndexParts(parts.level().map(level -> level.with(List.of(run))), parts.young());
+      return;
+    }
+    List<IndexRun> runs = parts.young();
     List<IndexRun> changed = new ArrayList<>(runs);
     int from = runs.stream().map(IndexRun::parentDigest).toList().indexOf(run.parentDigest());
     int to = runs.stream().map(IndexRun::digest).toList().indexOf(run.digest());
@@ -157,7 +167,7 @@ final class ShardIndex {
       if (to > from) {
         searchedKeys.set(0);
       }
-    } else if (endOf(runs).equals(new Boundary(run.firstRank(), run.parentDigest()))) {
+    } else if (end().equals(new Boundary(run.firstRank(), run.parentDigest()))) {
       changed.add(run);
       Goal aim = goal;
       if (aim != null && aim.digest == run.digest()) {
@@ -165,30 +175,71 @@ final class ShardIndex {
       }
       bareWork.set(0);
     }
-    runs = List.copyOf(changed);
+    parts = new IndexParts(parts.level(), List.copyOf(changed));
   }
 
-  /** Forgets the run that covers a rank, and those after it. */
-  void dropFrom(long rank) {
-    dropFrom(run -> run.endRank() > rank);
+  /** Takes a level that was found on the disk, unless it has one. It comes before any run. */
+  synchronized void addFound(LevelOutline outline) {
+    if (parts.level().isEmpty()) {
+      parts = new IndexParts(Optional.of(new OldLevel(outline)), List.of());
+    }
   }
 
-  synchronized void dropFrom(Predicate<IndexRun> first) {
-    runs = runs.stream().takeWhile(first.negate()).toList();
-    claimed = Math.min(claimed, endOf(runs).rank());
+  /** Returns the parts that the next level is to replace. */
+  synchronized IndexParts beginFold() {
+    foldEnd = end();
+    claimed = foldEnd.rank();
+    return parts;
+  }
+
+  /** False once any of the parts that the fold was to replace have been dropped. */
+  synchronized boolean isFoldingTo(Boundary end) {
+    return end.equals(foldEnd);
+  }
+
+  /** Takes the fold's level, if it is still wanted. */
+  synchronized void addFolded(OldLevel level) {
+    if (isFoldingTo(level.end())) {
+      parts = parts.foldedInto(level);
+      lastView = null;
+    }
+  }
+
+  synchronized void endFold() {
+    foldEnd = null;
+  }
+
+  /** Forgets the part that covers a rank, and those after it. */
+  synchronized void dropFrom(long rank) {
+    boolean inLevel = rank < parts.endOfLevel().rank();
+    keepOnly(inLevel ? IndexParts.NONE : parts.without(run -> run.endRank() > rank));
+  }
+
+  /** Forgets what is damaged, and all that can't be used or built again without it. */
+  synchronized void drop(DamagedRun damage) {
+    boolean inOutline = parts.level().filter(level -> damage.concerns(level.outline())).isPresent();
+    keepOnly(inOutline ? IndexParts.NONE : parts.without(damage::concerns));
+  }
+
+  private void keepOnly(IndexParts kept) {
+    parts = kept;
+    claimed = Math.min(claimed, end().rank());
+    if (foldEnd != null && foldEnd.rank() > end().rank()) {
+      foldEnd = null;
+    }
     lastView = null;
   }
 
-  /** The runs, which no search will now merge. */
+  /** The young runs that may be merged, which no search will now do. */
   synchronized List<IndexRun> claim() {
-    claimed = endOf(runs).rank();
-    return runs;
+    claimed = end().rank();
+    return parts.youngFrom(foldEnd == null ? 0 : foldEnd.rank());
   }
 
   /** The runs on the heap that a search should merge. */
   synchronized List<IndexRun> dueOnHeap() {
     return MergeRule.choose(
-        runs.reversed().stream()
+        parts.young().reversed().stream()
             .takeWhile(run -> run.firstRank() >= claimed && run.file().isEmpty())
             .toList()
             .reversed(),

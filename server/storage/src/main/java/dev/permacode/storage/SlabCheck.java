@@ -12,6 +12,7 @@ import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.Outline.Boundary;
 import dev.permacode.storage.index.RunBuilder;
 import dev.permacode.storage.index.RunOutput;
+import dev.permacode.storage.index.SegmentSink;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,13 @@ final class SlabCheck {
   private final Slab slab;
   private final Segments segments;
   private final SegmentProof proof;
-  private final @Nullable RunBuilder index;
+  private final @Nullable SegmentSink index;
   private final SlabScan scan;
   private int segment;
 
   /** From the segment that starts at an ordinal, where the shard has the given digest. */
   private SlabCheck(
-      DictionarySpec spec, Link link, int ordinal, long digest, @Nullable RunBuilder index) {
+      DictionarySpec spec, Link link, int ordinal, long digest, @Nullable SegmentSink index) {
     this.spec = spec;
     this.link = link;
     this.slab = link.slab();
@@ -64,7 +65,7 @@ final class SlabCheck {
     check(spec, link, null);
   }
 
-  private static void check(DictionarySpec spec, Link link, @Nullable RunBuilder index) {
+  private static void check(DictionarySpec spec, Link link, @Nullable SegmentSink index) {
     if (!proves(spec, link, 0, link.parentDigest(), index)) {
       throw blame(spec, link);
     }
@@ -79,14 +80,23 @@ final class SlabCheck {
         : link.slab().markWrongStrings();
   }
 
-  /** Checks a link from a boundary on, and gives its strings to a builder on the way. */
+  /** Like {@link #readFrom}, unless the link's draft can stand for its strings. */
   static void index(DictionarySpec spec, Ranks.Place place, Boundary start, RunBuilder index) {
     if (start.equals(new Boundary(place.start(), place.link().parentDigest()))) {
       takeDraft(place.link())
           .ifPresentOrElse(
               draft -> index.addSegment(draft, place.link().digest()),
               () -> check(spec, place.link(), index));
-    } else if (!proves(spec, place.link(), place.ordinalOf(start.rank()), start.digest(), index)) {
+    } else {
+      readFrom(spec, place, start, index);
+    }
+  }
+
+  /** Checks a link from a boundary on, and gives its strings to a sink on the way. */
+  static void readFrom(DictionarySpec spec, Ranks.Place place, Boundary start, SegmentSink sink) {
+    // A staged slab's first strings may have been dropped.
+    int ordinal = start.rank() == place.start() ? 0 : place.ordinalOf(start.rank());
+    if (!proves(spec, place.link(), ordinal, start.digest(), sink)) {
       throw blame(spec, place.link());
     }
   }
@@ -137,7 +147,7 @@ final class SlabCheck {
   }
 
   private static boolean proves(
-      DictionarySpec spec, Link link, int ordinal, long digest, @Nullable RunBuilder index) {
+      DictionarySpec spec, Link link, int ordinal, long digest, @Nullable SegmentSink index) {
     long markings = Slab.markings();
     try {
       return new SlabCheck(spec, link, ordinal, digest, index).proves();

@@ -62,6 +62,19 @@ final class StringSearch {
     }
   }
 
+  /** Adds those strings to a list. */
+  void read(Ranks ranks, long from, long to, Strings into) {
+    for (long rank = from, end; rank < to; rank = end) {
+      Ranks.Place at = enter(ranks, rank);
+      end = at.hasDrops() ? rank + 1 : Math.min(to, at.end());
+      try {
+        readerOf(at.slab()).read(at.ordinalOf(rank), at.ordinalOf(end - 1) + 1, into);
+      } catch (IndexOutOfBoundsException e) {
+        throw at.slab().markChanged();
+      }
+    }
+  }
+
   /** Adds the bytes that {@link #codeIn} is all but sure to keep to, in a cell from an index. */
   void want(Ranks ranks, Cell cell, long stringHash, Ranges ranges) {
     long from = cell.from();

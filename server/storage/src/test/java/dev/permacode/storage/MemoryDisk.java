@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Files in arrays, which a test may damage. For one thread. */
-final class MemoryDisk implements Disk {
+public final class MemoryDisk implements Disk {
   private static final class Content {
     byte[] bytes = new byte[0];
     int size;
@@ -48,12 +48,12 @@ final class MemoryDisk implements Disk {
     this(256 << 10);
   }
 
-  MemoryDisk(long cacheBytes) {
+  public MemoryDisk(long cacheBytes) {
     this.cacheBytes = cacheBytes;
   }
 
   /** A new one, as after a restart. */
-  Cache newCache() {
+  public Cache newCache() {
     return new Cache(new InlineScheduler(), this, cacheBytes);
   }
 

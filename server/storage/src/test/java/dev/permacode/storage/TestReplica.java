@@ -119,6 +119,16 @@ final class TestReplica {
     }
   }
 
+  /** Indexes, and then folds every shard that is due. */
+  void fold(FoldPolicy policy) {
+    index();
+    Folds folds = holdings.indexUpkeep().folds();
+    while (folds.areDue(policy)) {
+      folds.runOne(policy, _ -> true, _ -> {});
+    }
+    index();
+  }
+
   List<String> files(String suffix) {
     return disk.list().stream().filter(name -> name.endsWith(suffix)).toList();
   }

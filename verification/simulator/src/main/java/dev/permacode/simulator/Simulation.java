@@ -12,6 +12,7 @@ import dev.permacode.simulator.workload.AmnesiaDrill;
 import dev.permacode.simulator.workload.DeadFileDrill;
 import dev.permacode.simulator.workload.FailedNodesDrill;
 import dev.permacode.simulator.workload.FlippedBitDrill;
+import dev.permacode.simulator.workload.FoldDrill;
 import dev.permacode.simulator.workload.HistoriesDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
@@ -182,6 +183,10 @@ final class Simulation {
     }
     if (chance.oneIn(4)) {
       FlippedBitDrill.run(workload);
+      heal();
+    }
+    if (cluster.settings.foldPolicy().evenIfCached() && chance.oneIn(2)) {
+      FoldDrill.run(workload);
       heal();
     }
     if (chance.oneIn(8)) {

@@ -28,8 +28,8 @@ final class IndexPlants {
               "test WrongIndexTest aBitFlipsAsItIsWritten",
               new Edit(
                   "storage.index.IndexFileWriter",
-                  "kept.forEach(RunScan::check);",
-                  "kept.forEach(IndexRun::markChecked);")),
+                  "kept.forEach(RunScan::check)",
+                  "kept.forEach(IndexRun::markChecked)")),
           new Plant(
               "R4 an index that was found on disk proves a miss unchecked",
               "test WrongIndexTest everyStoredCopyIsWrongUnderItsChecksum",

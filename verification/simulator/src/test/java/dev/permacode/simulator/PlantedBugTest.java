@@ -54,6 +54,7 @@ class PlantedBugTest {
     return Stream.of(
             CachePlants.ALL,
             IndexPlants.ALL,
+            LevelPlants.ALL,
             StoragePlants.ALL,
             LoadPlants.ALL,
             DictionaryPlants.ALL,

@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Real nodes, started by {@code cluster start} in a temporary folder. */
 public final class TestCluster implements AutoCloseable {
   private final Path folder;
   private boolean losesWitness;
+  private Optional<String> javaOptions = Optional.empty();
 
   /** Makes only the folder. */
   public TestCluster() throws IOException {
@@ -42,12 +44,20 @@ public final class TestCluster implements AutoCloseable {
     return Ports.reserve();
   }
 
+  /** For the nodes that are started from now on. */
+  public void useJavaOptions(String options) {
+    javaOptions = Optional.of(options);
+  }
+
   public Result start(Object... options) throws Exception {
     Cli cli =
         losesWitness
             ? Cli.in(folder).with("XDG_STATE_HOME", Files.createTempDirectory(folder, "state"))
             : Cli.in(folder);
-    return cli.run("cluster", "start", "--dir", folder, List.of(options));
+    return javaOptions
+        .map(it -> cli.with("PERMACODE_JAVA_OPTS", it))
+        .orElse(cli)
+        .run("cluster", "start", "--dir", folder, List.of(options));
   }
 
   public Result stop() throws Exception {

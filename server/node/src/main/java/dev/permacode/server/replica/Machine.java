@@ -6,6 +6,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.server.lease.Leases;
+import dev.permacode.storage.FoldPolicy;
 import dev.permacode.storage.MergePolicy;
 import dev.permacode.storage.cache.Cache;
 
@@ -26,6 +27,7 @@ record Machine(
     Throttle throttle,
     long memoryBytes,
     MergePolicy mergePolicy,
+    FoldPolicy foldPolicy,
     HeapBudget heap,
     WorkQueue searches,
     Permits merges,
@@ -47,7 +49,8 @@ record Machine(
       SeenVersions seenVersions,
       long memoryBytes,
       long cacheBytes,
-      MergePolicy mergePolicy) {
+      MergePolicy mergePolicy,
+      FoldPolicy foldPolicy) {
     // Twice one load's workers, so that a backfill leaves as many for the others.
     int turns = 2 * workers(scheduler, memoryBytes);
     return new Machine(
@@ -60,6 +63,7 @@ record Machine(
         new Throttle(scheduler, membership::isInAShardWithNoMajority),
         memoryBytes,
         mergePolicy,
+        foldPolicy,
         new HeapBudget(scheduler, memoryBytes, cacheBytes),
         new WorkQueue(scheduler::executeBulk, 2 * lookupThreads(scheduler, memoryBytes) + 1),
         new Permits(scheduler, turns),

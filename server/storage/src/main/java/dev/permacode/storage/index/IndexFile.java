@@ -10,12 +10,15 @@ import dev.permacode.storage.cache.CachedFile;
 import dev.permacode.storage.cache.Priority;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
- * An immutable file of runs, of any of one dictionary's shards, and then a {@link Frame} that holds
- * the directory. It may be deleted at any time. Its name ends with the time of its last change, so
- * one that has been written to since it was checked is not used (R4).
+ * An immutable file of runs, of any of one dictionary's shards, or of one {@link LevelOutline}, and
+ * then a {@link Frame} that holds the directory. It may be deleted at any time. Its name ends with
+ * the time of its last change, so one that has been written to since it was checked is not used
+ * (R4).
  */
 public final class IndexFile {
 
@@ -32,8 +35,10 @@ public final class IndexFile {
     this.bytes = bytes;
   }
 
-  /** Opens a file, and returns its runs, of which there is at least one. */
-  public static List<IndexRun> open(Cache cache, String name, DictionarySpec spec) {
+  /** What a file has, which is never nothing. */
+  public record Parts(List<IndexRun> runs, Optional<LevelOutline> outline) {}
+
+  public static Parts open(Cache cache, String name, DictionarySpec spec) {
     if (!name.endsWith(ending(cache.disk().modified(name)))) {
       throw PermacodeException.damaged(name + " has changed since it was checked.");
     }
@@ -43,9 +48,11 @@ public final class IndexFile {
       if (directory.dictionary() != spec.id() || directory.shards() != spec.shards()) {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
       }
-      return directory.entries().stream()
-          .map(entry -> new IndexRun(entry.run(), file, entry.position()))
-          .toList();
+      return new Parts(
+          directory.entries().stream()
+              .map(entry -> new IndexRun(entry.run(), file, entry.position()))
+              .toList(),
+          directory.level().map(level -> new LevelOutline(level, file)));
     } catch (PermacodeException e) {
       file.close();
       throw e;
@@ -64,34 +71,70 @@ public final class IndexFile {
     name = to;
   }
 
-  /** Reads the pages of some of its runs as a restart would: by its name, and from the disk. */
-  public void checkOnDisk(Cache cache, List<IndexRun> runs, LongConsumer pace) {
+  /** Unchecked. More than a page counts as part of a pass through the file. */
+  void read(long position, byte[] into, int start, int length) {
+    try {
+      if (length > RunPage.BYTES) {
+        bytes.scan(position, into, start, length, Priority.REPAIR);
+      } else {
+        bytes.read(position, into, start, length);
+      }
+    } catch (PermacodeException e) {
+      e.rethrowUnless(PermacodeException.Kind.DAMAGED);
+      throw damaged("can't be read");
+    }
+  }
+
+  DamagedRun damaged(String fault) {
+    return new DamagedRun(null, this, "The index in file " + name + " " + fault + ".");
+  }
+
+  /** Reads the pages of some of its parts as a restart would: by its name, and from the disk. */
+  public void checkOnDisk(Cache cache, Parts parts, LongConsumer pace) {
     try (Disk.File stored = cache.disk().openUncached(name)) {
-      for (IndexRun run : runs) {
-        for (int first = 0; first < run.header.pages(); first += PAGES_PER_CHECK) {
-          byte[] pages =
-              new byte[Math.min(PAGES_PER_CHECK, run.header.pages() - first) * RunPage.BYTES];
-          long position = run.position() + (long) first * RunPage.BYTES;
-          pace.accept(pages.length);
+      cache.inTurn(
+          Priority.UPKEEP, RunPage.BYTES, () -> Frame.read(IndexDirectory.class, stored, name));
+      for (Pages pages : pagesOf(parts)) {
+        for (int first = 0; first < pages.count; first += PAGES_PER_CHECK) {
+          byte[] some = new byte[Math.min(PAGES_PER_CHECK, pages.count - first) * RunPage.BYTES];
+          long position = pages.position + (long) first * RunPage.BYTES;
+          pace.accept(some.length);
           cache.inTurn(
-              Priority.UPKEEP, pages.length, () -> stored.read(position, pages, 0, pages.length));
-          requireSound(run, first, pages);
+              Priority.UPKEEP, some.length, () -> stored.read(position, some, 0, some.length));
+          requireSound(some, pages.salt, first);
         }
       }
     } catch (PermacodeException e) {
       if (e.kind() != PermacodeException.Kind.DAMAGED && cache.disk().list().contains(name)) {
         throw e;
       }
-      throw runs.getFirst().damaged("can't be read");
+      throw damaged("can't be read");
     }
   }
 
-  private static void requireSound(IndexRun run, int first, byte[] pages) {
+  /** Pages in a row, whose checksums have this salt and their numbers from 0. */
+  private record Pages(long position, int count, long salt) {}
+
+  private static List<Pages> pagesOf(Parts parts) {
+    Stream<WordTable> tables =
+        Stream.concat(
+            parts.runs.stream().filter(IndexRun::isSlice).map(run -> new SliceGuide(run).table),
+            parts.outline.stream().flatMap(outline -> outline.tables().stream()));
+    return Stream.concat(
+            parts.runs.stream()
+                .map(run -> new Pages(run.position(), run.header.pages(), run.header.salt())),
+            tables.map(
+                table ->
+                    new Pages(
+                        table.position(), (int) (table.bytes() / RunPage.BYTES), table.salt())))
+        .toList();
+  }
+
+  private void requireSound(byte[] pages, long salt, int first) {
     for (int at = 0; at < pages.length; at += RunPage.BYTES) {
       byte[] page = Arrays.copyOfRange(pages, at, at + RunPage.BYTES);
-      if (!RunPage.isSound(
-          page, RunPage.CHECKSUM_AT, run.header.salt(), first + at / RunPage.BYTES)) {
-        throw run.damaged("has a bad page");
+      if (!RunPage.isSound(page, RunPage.CHECKSUM_AT, salt, first + at / RunPage.BYTES)) {
+        throw damaged("has a bad page");
       }
     }
   }

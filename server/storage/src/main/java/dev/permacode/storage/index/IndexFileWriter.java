@@ -5,13 +5,15 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.IndexDirectory;
+import dev.permacode.records.StoredLevel;
 import dev.permacode.records.StoredRun;
 import dev.permacode.storage.StoredFile;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import java.util.List;
+import java.util.Optional;
 
-/** Writes one {@link IndexFile}. Not thread-safe. */
+/** Writes one {@link IndexFile}, or a scratch file, which is never finished. Not thread-safe. */
 public final class IndexFileWriter implements RunOutput {
 
   private final Scheduler scheduler;
@@ -61,25 +63,49 @@ public final class IndexFileWriter implements RunOutput {
     buffered = 0;
   }
 
+  IndexFile file() {
+    return file;
+  }
+
+  /** Where the next byte goes. */
+  long position() {
+    return flushed + buffered;
+  }
+
   @Override
   public IndexRun endRun(StoredRun header) {
-    return new IndexRun(header, file, flushed + buffered - IndexRun.bytesOf(header));
+    return new IndexRun(header, file, position() - IndexRun.bytesOf(header));
   }
 
   @Override
   public void finish(List<IndexRun> kept) {
-    if (kept.isEmpty()) {
-      return;
+    if (!kept.isEmpty()) {
+      List<IndexDirectory.Entry> entries =
+          kept.stream().map(run -> new IndexDirectory.Entry(run.header, run.position())).toList();
+      finish(entries, Optional.empty(), () -> kept.forEach(RunScan::check));
     }
-    List<IndexDirectory.Entry> entries =
-        kept.stream().map(run -> new IndexDirectory.Entry(run.header, run.position())).toList();
+  }
+
+  void finishOutline(LevelOutline outline, Runnable check) {
+    finish(List.of(), Optional.of(outline.header), check);
+  }
+
+  /** Makes what has been written readable until this is closed. */
+  void endScratch() {
+    flush();
+    file.bytes.sync();
+  }
+
+  private void finish(
+      List<IndexDirectory.Entry> entries, Optional<StoredLevel> level, Runnable check) {
     byte[] directory =
-        Frame.encode(IndexDirectory.class, new IndexDirectory(spec.id(), spec.shards(), entries));
+        Frame.encode(
+            IndexDirectory.class, new IndexDirectory(spec.id(), spec.shards(), entries, level));
     write(directory, directory.length);
     flush();
     file.bytes.sync();
     String name = stem + IndexFile.ending(disk.modified(file.name()));
-    kept.forEach(RunScan::check);
+    check.run();
     disk.rename(file.name(), name);
     file.noteRenamed(name);
     disk.syncDirectory();

@@ -1,8 +1,7 @@
 package dev.permacode.storage.index;
 
-import dev.permacode.core.PermacodeException;
+import dev.permacode.core.Digests;
 import dev.permacode.records.StoredRun;
-import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
 import java.lang.ref.SoftReference;
 import java.util.Optional;
@@ -13,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable part of a shard's index: its {@link RunPage}s, and then its {@link Outline}. It
  * names strings by rank, so it outlasts merges and repairs of their files. It lies in an index
- * file, or on the heap while it is small and new.
+ * file, or on the heap while it is small and new. A <em>slice</em> is a run that has only a share
+ * of the hashes, and leaves its outline to its {@link OldLevel}.
  */
 public final class IndexRun {
 
@@ -65,7 +65,15 @@ public final class IndexRun {
         + header.pages()
         + (isExact() ? 1 : 0)
         + (isInPlace() ? 1 : 0)
-        + (isTagged() ? 1 : 0);
+        + (isTagged() ? 1 : 0)
+        + sumOfPlace(header.slice());
+  }
+
+  /** What a slice's place adds to its sum, so that it can't pass for another. */
+  static long sumOfPlace(Optional<StoredRun.Slice> slice) {
+    return slice.isEmpty()
+        ? 0
+        : Digests.fold(slice.get().number(), slice.get().bits(), slice.get().endRank());
   }
 
   /** Throws if what says how to read it has changed. */
@@ -112,12 +120,20 @@ public final class IndexRun {
   }
 
   public long endRank() {
-    return header.firstRank() + header.count();
+    return isSlice() ? header.slice().orElseThrow().endRank() : header.firstRank() + header.count();
+  }
+
+  public boolean isSlice() {
+    return header.slice().isPresent();
+  }
+
+  public int sliceNumber() {
+    return header.slice().map(StoredRun.Slice::number).orElse(0);
   }
 
   /** The share of its shard's keys that ask it. */
   public double shareOfKeys() {
-    return 1;
+    return Math.scalb(1.0, -header.slice().map(StoredRun.Slice::bits).orElse(0));
   }
 
   public long parentDigest() {
@@ -158,6 +174,11 @@ public final class IndexRun {
     return position;
   }
 
+  PageGuide guide(Copy copy) {
+    return isSlice() ? new SliceGuide(this) : outline(copy);
+  }
+
+  /** Not for a slice. */
   @SuppressWarnings("EnumOrdinal")
   public Outline outline(Copy copy) {
     SoftReference<Outline> reference = outlines.get(copy.ordinal());
@@ -203,17 +224,10 @@ public final class IndexRun {
 
   /** Unchecked. More than a page counts as part of a pass through the run. */
   void read(long offset, byte[] into, int start, int length) {
-    try {
-      if (file == null) {
-        System.arraycopy(onHeap, (int) offset, into, start, length);
-      } else if (length > RunPage.BYTES) {
-        file.bytes.scan(position + offset, into, start, length, Priority.REPAIR);
-      } else {
-        file.bytes.read(position + offset, into, start, length);
-      }
-    } catch (PermacodeException e) {
-      e.rethrowUnless(PermacodeException.Kind.DAMAGED);
-      throw damaged("can't be read");
+    if (file == null) {
+      System.arraycopy(onHeap, (int) offset, into, start, length);
+    } else {
+      file.read(position + offset, into, start, length);
     }
   }
 
@@ -227,6 +241,6 @@ public final class IndexRun {
 
   public DamagedRun damaged(String fault) {
     String place = file == null ? "" : " in file " + file.name();
-    return new DamagedRun(this, "The index of shard " + shard() + place + " " + fault + ".");
+    return new DamagedRun(this, file, "The index of shard " + shard() + place + " " + fault + ".");
   }
 }

@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
  * multiple of that after the first of its stretch. A segment is in hash order, so its fences say
  * where a string must be.
  */
-public final class Outline {
+public final class Outline implements PageGuide {
 
   public static final int FENCE_GAP = 256;
 
@@ -94,8 +94,9 @@ public final class Outline {
     return out.array();
   }
 
-  /** The first page that may have the fingerprint. They are evenly spread, so it guesses twice. */
-  int pageOf(long fingerprint) {
+  /** Fingerprints are evenly spread, so it guesses twice. */
+  @Override
+  public int pageOf(long fingerprint) {
     int pages = pageStarts.length;
     int guess = (int) ((fingerprint * pages) >>> Integer.SIZE);
     long error = ((fingerprint - startOfPage(guess)) * pages) >> Integer.SIZE;
@@ -109,7 +110,17 @@ public final class Outline {
     return page;
   }
 
-  long startOfPage(int page) {
+  @Override
+  public int mostError() {
+    return 0;
+  }
+
+  @Override
+  public boolean allowsStart(int page, long lowest) {
+    return startOfPage(page) == lowest;
+  }
+
+  private long startOfPage(int page) {
     return Integer.toUnsignedLong(pageStarts[page]);
   }
 
@@ -132,39 +143,13 @@ public final class Outline {
   /** Where in a stretch any string with the fingerprint is. */
   public Cell cellOf(int stretch, long fingerprint) {
     long from = firstRank + startOf(stretch);
-    long to = firstRank + ends[stretch];
-    if (to - from <= FENCE_GAP) {
-      return Cell.anywhereIn(from, to);
-    }
     int first = firstFences[stretch];
-    int end = firstFences[stretch + 1];
-    int below = firstFenceFrom(fingerprint, first, end) - 1;
-    int above = below + 1;
-    while (above < end && fence(above) == fingerprint) {
-      above++;
-    }
-    return new Cell(
-        below < first ? from : from + (below - first + 1L) * FENCE_GAP + 1,
-        above == end ? to : from + (above - first + 1L) * FENCE_GAP,
-        below < first ? 0 : fence(below),
-        above == end ? RunPage.MAX_FINGERPRINT : fence(above));
-  }
-
-  private int firstFenceFrom(long fingerprint, int from, int to) {
-    int low = from;
-    for (int high = to; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (fence(middle) < fingerprint) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  private long fence(int number) {
-    return Integer.toUnsignedLong(fences[number]);
+    return Fences.cellOf(
+        from,
+        firstRank + ends[stretch],
+        from + FENCE_GAP,
+        i -> Integer.toUnsignedLong(fences[first + i]),
+        fingerprint);
   }
 
   /** For a run of one segment: the same, where that takes its shard to this digest. */

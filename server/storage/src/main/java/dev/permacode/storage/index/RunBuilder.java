@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Makes runs from the fingerprints of a shard's segments, in the order of their ranks. A large
  * segment is sorted already, and streams into a run of its own. Small ones are sorted together.
  */
-public final class RunBuilder {
+public final class RunBuilder implements SegmentSink {
 
   private static final int MOST_TO_SORT = 1 << 16;
 
@@ -33,6 +33,7 @@ public final class RunBuilder {
     this.start = start;
   }
 
+  @Override
   public void beginSegment(int length) {
     if (count + (long) length > MOST_TO_SORT) {
       endRun();
@@ -44,7 +45,7 @@ public final class RunBuilder {
     segments++;
   }
 
-  /** Adds the next strings of the segment, by their hashes. */
+  @Override
   public void add(long[] hashes, int from, int to, int shards) {
     for (int next = from, end; next < to; next = end) {
       int sinceFence = (count - segmentStart) % Outline.FENCE_GAP;
@@ -72,6 +73,7 @@ public final class RunBuilder {
     count += to - from;
   }
 
+  @Override
   public void endSegment(long shardDigest) {
     outline.add(count - segmentStart, shardDigest);
   }

@@ -9,12 +9,12 @@ import java.util.function.LongConsumer;
 /** Merges a shard's neighbouring runs into one, and reads no string for that. */
 public final class RunMerge {
 
-  private static final int ENTRIES_PER_SLICE = 1 << 12;
+  private static final int ENTRIES_PER_STEP = 1 << 12;
 
   private record Input(IndexRun run, RunScan scan, int firstPlace, int[] stretches) {}
 
   private final Outline.Builder outline = new Outline.Builder();
-  private final Pairs slice = new Pairs();
+  private final Pairs step = new Pairs();
   private final boolean exact;
   private int count;
   private long sum;
@@ -45,14 +45,14 @@ public final class RunMerge {
         exact
             ? new RunWriter(output, Target.RANK, count, count)
             : new RunWriter(output, Target.STRETCH, count, stretches);
-    // Fingerprints are evenly spread, so equal slices of their range are small enough to sort.
-    int slices = count / ENTRIES_PER_SLICE + 1;
-    long sliceBytes = runs.stream().mapToLong(IndexRun::bytes).sum() / slices;
-    for (long done = 1; done <= slices; done++) {
-      pace.accept(sliceBytes);
-      long limit = done == slices ? RunScan.END : Pairs.of((done << Integer.SIZE) / slices, 0);
+    // Fingerprints are evenly spread, so equal steps through their range are small enough to sort.
+    int steps = count / ENTRIES_PER_STEP + 1;
+    long stepBytes = runs.stream().mapToLong(IndexRun::bytes).sum() / steps;
+    for (int done = 1; done <= steps; done++) {
+      pace.accept(stepBytes);
+      long limit = RunScan.endOfStep(done, steps);
       inputs.forEach(input -> takeBelow(limit, input));
-      writer.drain(slice);
+      writer.drain(step);
     }
     inputs.forEach(input -> input.scan.requireSound());
     IndexRun first = runs.getFirst();
@@ -62,7 +62,7 @@ public final class RunMerge {
 
   private Input open(IndexRun run) {
     RunScan scan = new RunScan(run);
-    Outline own = scan.outline;
+    Outline own = scan.outline();
     int[] stretches = new int[own.ends.length];
     for (int i = 0; i < stretches.length; i++) {
       stretches[i] = outline.add(own.ends[i] - own.startOf(i), own.digests[i]);
@@ -75,10 +75,10 @@ public final class RunMerge {
 
   /** An entry that has changed since its input summed it leaves a sum that no run has. */
   private void takeBelow(long limit, Input input) {
-    int from = slice.count();
-    long change = input.scan.takeBelow(limit, slice);
-    long[] entries = slice.extend(0);
-    for (int i = from, to = slice.count(); i < to; i++) {
+    int from = step.count();
+    long change = input.scan.takeBelow(limit, step);
+    long[] entries = step.extend(0);
+    for (int i = from, to = step.count(); i < to; i++) {
       long taken = entries[i];
       long entry = exact ? taken + input.firstPlace : inStretch(taken, input);
       change += Pairs.term(entry) - Pairs.term(taken);
@@ -89,7 +89,7 @@ public final class RunMerge {
 
   private static long inStretch(long entry, Input input) {
     int value = Pairs.second(entry);
-    int stretch = input.run.isExact() ? input.scan.outline.stretchOf(value) : value;
+    int stretch = input.run.isExact() ? input.scan.outline().stretchOf(value) : value;
     if (stretch >= input.stretches.length) {
       throw input.run.damaged("does not match its strings");
     }

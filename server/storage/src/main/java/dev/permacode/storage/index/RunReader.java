@@ -43,20 +43,30 @@ public final class RunReader {
     this.copy = copy;
   }
 
+  /** Adds what {@link #want} will read. Only a slice has no guide on the heap. */
+  public static void wantGuide(IndexRun run, Pairs wanted, int from, int to, Ranges ranges) {
+    if (run.isSlice()) {
+      SliceGuide guide = new SliceGuide(run);
+      for (int i = from; i < to; i++) {
+        guide.want(Pairs.first(wanted.get(i)), ranges);
+      }
+    }
+  }
+
   /** Adds the pages that {@link #probe} will read. */
   public void want(IndexRun run, Pairs wanted, int from, int to, Ranges ranges) {
     long lowest = Pairs.first(wanted.get(from));
     long highest = Pairs.first(wanted.get(to - 1));
-    Outline outline = run.outline(copy);
+    PageGuide guide = run.guide(copy);
     if (!held.hasRoomForAny()
         && ((highest - lowest) * run.header.pages()) >> Integer.SIZE
             < (long) DENSE_PAGES * (to - from - 1)) {
-      int first = outline.pageOf(lowest);
-      run.want(ranges, first, outline.pageOf(highest) + 1 - first);
+      int first = guide.pageOf(lowest);
+      run.want(ranges, first, guide.pageOf(highest) + 1 - first);
       return;
     }
     for (int i = from; i < to; i++) {
-      int number = outline.pageOf(Pairs.first(wanted.get(i)));
+      int number = guide.pageOf(Pairs.first(wanted.get(i)));
       if (!held.has(run, number, copy)) {
         run.want(ranges, number, 1);
       }
@@ -65,17 +75,12 @@ public final class RunReader {
 
   /** Adds a pair of value and key for each entry that has one of the fingerprints. */
   public void probe(IndexRun run, Pairs wanted, int from, int to, Pairs matches) {
-    Outline outline = run.outline(copy);
+    PageGuide guide = run.guide(copy);
     setLanes(run.header.lowBits());
     long[] keys = wanted.array();
     try {
       for (int next = from; next < to; ) {
-        long fingerprint = Pairs.first(keys[next]);
-        int number = outline.pageOf(fingerprint);
-        held.read(run, number, copy, page);
-        if (fingerprint > page.highest || (number > 0 && fingerprint <= page.lowest)) {
-          throw run.damaged("has changed in memory");
-        }
+        int number = readPageOf(Pairs.first(keys[next]), run, guide);
         int end = probePage(keys, next, to, matches);
         // Equal fingerprints may run on into the next pages.
         while (Pairs.first(keys[end - 1]) == page.highest && number + 1 < run.header.pages()) {
@@ -87,6 +92,20 @@ public final class RunReader {
       }
     } catch (IndexOutOfBoundsException e) {
       throw run.damaged("has changed in memory");
+    }
+  }
+
+  /** Reads the first page that may have the fingerprint, and returns its number. */
+  private int readPageOf(long fingerprint, IndexRun run, PageGuide guide) {
+    int number = guide.pageOf(fingerprint);
+    for (int error = 0; ; error++) {
+      held.read(run, number, copy, page);
+      if (fingerprint <= page.highest && (number == 0 || fingerprint > page.lowest)) {
+        return number;
+      } else if (error == guide.mostError()) {
+        throw run.damaged("has changed in memory");
+      }
+      number += fingerprint > page.highest ? 1 : -1;
     }
   }
 

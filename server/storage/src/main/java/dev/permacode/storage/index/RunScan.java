@@ -14,10 +14,11 @@ public final class RunScan {
   static final long END = Long.MAX_VALUE;
 
   private static final int PAGES_PER_READ = 512;
-
-  final Outline outline;
+  private static final int LEAST_PAGES_PER_READ = 8;
 
   private final IndexRun run;
+  private final PageGuide guide;
+  private final int pagesPerRead;
   private final RunPage page = new RunPage();
   private final byte[] ahead;
   private final long[] entries;
@@ -29,10 +30,26 @@ public final class RunScan {
   private boolean sound = true;
 
   RunScan(IndexRun run) {
+    this(run, PAGES_PER_READ);
+  }
+
+  /** It reads up to so many pages ahead. */
+  RunScan(IndexRun run, int mostPages) {
     this.run = run;
-    this.outline = Outline.read(run);
-    this.ahead = new byte[Math.min(PAGES_PER_READ, run.header.pages()) * RunPage.BYTES];
+    this.guide = run.isSlice() ? new SliceGuide(run) : Outline.read(run);
+    this.pagesPerRead = Math.clamp(mostPages, LEAST_PAGES_PER_READ, PAGES_PER_READ);
+    this.ahead = new byte[Math.min(pagesPerRead, run.header.pages()) * RunPage.BYTES];
     this.entries = new long[RunPage.ROOM_BITS / run.header.lowBits() + RunPage.SPARE_ENTRIES];
+  }
+
+  /** The copy that this scan vouches for. A slice has none. */
+  Outline outline() {
+    return (Outline) guide;
+  }
+
+  /** Above the entries of the first {@code step} of so many equal ranges of fingerprints. */
+  static long endOfStep(long step, int steps) {
+    return step == steps ? END : Pairs.of((step << Integer.SIZE) / steps, 0);
   }
 
   public static void check(IndexRun run) {
@@ -71,7 +88,8 @@ public final class RunScan {
             its.outlineBytes(),
             its.salt(),
             sum,
-            its.tagged()));
+            its.tagged(),
+            its.slice()));
   }
 
   private static Outline copyPages(IndexRun run, RunOutput output, LongConsumer pace) {
@@ -83,7 +101,7 @@ public final class RunScan {
       scan.readPage(number);
       output.write(scan.page.bytes, RunPage.BYTES);
     }
-    return scan.outline;
+    return scan.outline();
   }
 
   /** Adds the next entries to a list, as far as they are below the limit. Returns their sum. */
@@ -121,7 +139,7 @@ public final class RunScan {
       sound &=
           page.lowest == lowest
               && page.firstEntry == firstEntry
-              && outline.startOfPage(nextPage) == lowest;
+              && guide.allowsStart(nextPage, lowest);
       try {
         decodePage();
       } catch (IndexOutOfBoundsException e) {
@@ -134,15 +152,14 @@ public final class RunScan {
   }
 
   private int pagesInReadAt(int number) {
-    return Math.min(PAGES_PER_READ, run.header.pages() - number);
+    return Math.min(pagesPerRead, run.header.pages() - number);
   }
 
   private void readPage(int number) {
-    if (number % PAGES_PER_READ == 0) {
-
+    if (number % pagesPerRead == 0) {
       run.read((long) number * RunPage.BYTES, ahead, 0, pagesInReadAt(number) * RunPage.BYTES);
     }
-    System.arraycopy(ahead, number % PAGES_PER_READ * RunPage.BYTES, page.bytes, 0, RunPage.BYTES);
+    System.arraycopy(ahead, number % pagesPerRead * RunPage.BYTES, page.bytes, 0, RunPage.BYTES);
     page.open(run, number);
   }
 
@@ -164,16 +181,23 @@ public final class RunScan {
     if (!sound
         || page.highest != RunPage.MAX_FINGERPRINT
         || page.firstEntry + page.count != run.count()
-        || outline.ends[outline.ends.length - 1] != run.count()
-        || valueSum != expectedValueSum()
-        || sum + outline.sum() != run.header.sum()) {
+        || !addsUp()) {
       throw run.damaged("does not match its strings");
     }
     run.markChecked();
   }
 
+  /** A slice's values are added up with those of its whole level, by the {@link LevelBuilder}. */
+  private boolean addsUp() {
+    return guide instanceof Outline outline
+        ? outline.ends[outline.ends.length - 1] == run.count()
+            && valueSum == expectedValueSum(outline)
+            && sum + outline.sum() == run.header.sum()
+        : sum + IndexRun.sumOfPlace(run.header.slice()) == run.header.sum();
+  }
+
   /** The run's sum is made from its values, so it can't show that they were worked out wrongly. */
-  private long expectedValueSum() {
+  private long expectedValueSum(Outline outline) {
     return run.isExact()
         ? (long) run.count() * (run.count() - 1) / 2
         : IntStream.range(0, outline.ends.length)

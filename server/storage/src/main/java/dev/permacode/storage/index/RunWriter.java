@@ -5,6 +5,7 @@ import dev.permacode.records.StoredRun;
 import dev.permacode.records.StoredRun.Target;
 import dev.permacode.storage.index.Outline.Boundary;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Packs one run's entries, which are pairs of fingerprint and value, into {@link RunPage}s. */
@@ -167,6 +168,29 @@ final class RunWriter {
             bytes.length,
             salt,
             entrySum + tables.sum(),
-            tagged));
+            tagged,
+            Optional.empty()));
+  }
+
+  /** The same for a slice of a level that takes its shard to this digest. */
+  IndexRun finishSlice(int shard, StoredRun.Slice place, long digest, long entrySum) {
+    writePage(RunPage.MAX_FINGERPRINT);
+    int guideBytes = SliceGuide.write(pageStarts.build().toArray(), salt, output);
+    return output.endRun(
+        new StoredRun(
+            shard,
+            0,
+            written,
+            0,
+            digest,
+            target,
+            lowBits,
+            valueBits,
+            pages,
+            guideBytes,
+            salt,
+            entrySum + IndexRun.sumOfPlace(Optional.of(place)),
+            tagged,
+            Optional.of(place)));
   }
 }

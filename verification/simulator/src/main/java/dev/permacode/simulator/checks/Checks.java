@@ -11,22 +11,29 @@ public record Checks(
     WholeLoads loads,
     Recovery recovery,
     AllIsWell allIsWell,
+    OldLevels levels,
     ToldOnlyOnceWitnessed told) {
   public static Checks watch(Cluster cluster) {
     AllIsWell allIsWell = new AllIsWell(cluster);
-    Checks checks = watch(cluster, cluster.ledger, new Recovery(cluster, allIsWell), allIsWell);
-    List.of(new OneIdentityEach(cluster), checks.recovery, new CaseSpotter(cluster))
+    Checks checks =
+        watch(
+            cluster,
+            cluster.ledger,
+            new Recovery(cluster, allIsWell),
+            allIsWell,
+            new OldLevels(cluster));
+    List.of(new OneIdentityEach(cluster), checks.recovery, checks.levels, new CaseSpotter(cluster))
         .forEach(cluster::observe);
     return checks;
   }
 
   /** The same for a further dictionary. */
   public Checks watchToo(Cluster cluster, Ledger ledger) {
-    return watch(cluster, ledger, recovery, allIsWell);
+    return watch(cluster, ledger, recovery, allIsWell, levels);
   }
 
   private static Checks watch(
-      Cluster cluster, Ledger ledger, Recovery recovery, AllIsWell allIsWell) {
+      Cluster cluster, Ledger ledger, Recovery recovery, AllIsWell allIsWell, OldLevels levels) {
     Checks checks =
         new Checks(
             new OneCodeEach(cluster, ledger),
@@ -34,6 +41,7 @@ public record Checks(
             new WholeLoads(cluster, ledger),
             recovery,
             allIsWell,
+            levels,
             new ToldOnlyOnceWitnessed(cluster, ledger));
     List.of(
             new DenseCodes(cluster, ledger),

@@ -2,6 +2,7 @@ package dev.permacode.simulator.cluster;
 
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.simulator.world.Chance;
+import dev.permacode.storage.FoldPolicy;
 import dev.permacode.storage.MergePolicy;
 import java.time.Duration;
 
@@ -99,6 +100,15 @@ public record Settings(
     return hashSeed >>> 62 == 1
         ? new MergePolicy(0, 2 + (int) (hashSeed >>> 60 & 3))
         : MergePolicy.DEFAULT;
+  }
+
+  /**
+   * In three runs of eight, a shard of a few strings has an old level in slices. This too goes by
+   * high bits.
+   */
+  public FoldPolicy foldPolicy() {
+    int draw = (int) (hashSeed >>> 57 & 7);
+    return draw >= 1 && draw <= 3 ? new FoldPolicy(2 << (2 * draw), 8, true) : FoldPolicy.DEFAULT;
   }
 
   public int majority() {

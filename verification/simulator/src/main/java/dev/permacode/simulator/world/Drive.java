@@ -135,6 +135,11 @@ public final class Drive {
     return names().stream().filter(name -> name.endsWith(StoredFile.SUFFIX)).toList();
   }
 
+  /** What a read from the device would give. */
+  public byte[] bytesOf(String name) {
+    return Objects.requireNonNull(files.get(name)).uncached();
+  }
+
   public int size(String name) {
     return Objects.requireNonNull(files.get(name)).size;
   }

@@ -123,3 +123,14 @@ The difference is within the noise. Two of 15 hours took over 2.5 s before, and 
 
 No difference shows beyond the noise. In both builds some hours lost 1.5 to 2 s in the phase that writes the codes, and some about a second in the commit. That was not traced, and the run with a median of 2.93 s had three such hours.
 What leases cost pinned reads was not measured.
+
+## The earlier bugs' scripts, after the fixes of 0.6.0's wrong answers
+
+All 424 scripts of bugs that earlier releases had fixed were run at 6ddedfff, on a busy machine. None showed its fault. 413 passed as written, and 11 could not take their steps:
+
+| Scripts | Why | Then |
+|---|---|---|
+| 6 | They start nodes with `--witness none`. | Copies passed that use the default witness, and delete it before each start of a node. |
+| 3 | They alter a dictionary of ids to bytes, which now takes `--exact`. | Copies with that option passed. |
+| A large load beside small ones | Its staging must take 10 s to prove anything, and took 7.5 s, and 9.5 s with 55 million rows. | It passed with 90 million. |
+| Erasures that fill the heap | An erasure past the limit ended with an unknown outcome and "no heap left", where the script wants a refusal. The node lived. | It passed on a second run, so the refusal can come late on a busy machine. |

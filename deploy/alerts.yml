@@ -41,6 +41,11 @@ groups:
         for: 6h
         labels: { severity: ticket }
         annotations: { summary: "The dictionary has had no backup for over a day. Run 'permacode backup'." }
+      - alert: PermacodePurgeLate
+        expr: (permacode_cluster_purge_deadline_timestamp_seconds > 0) - time() < 86400
+        for: 12h
+        labels: { severity: ticket }
+        annotations: { summary: "The bytes of erased values are still on disks, and their deadline is near or past. See 'permacode status'." }
       - alert: PermacodeCredentialExpiring
         expr: permacode_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }

@@ -6,6 +6,8 @@ import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -64,6 +66,28 @@ final class EraseTest extends Workbench {
     JsonNode copy = run("import", "table", "--allow-gaps", "--json").json();
     assertThat(List.of(copy.get("retired").asLong(), copy.get("size").asLong()))
         .containsExactly(2L, size);
+  }
+
+  @Test
+  void withADeadlineTheBytesWaitForTheNextPlainErasure(TestCluster cluster) throws Exception {
+    loadAndCheck(List.of("ann", person));
+    write("gone.txt", List.of(person));
+    run("erase", "gone.txt", "--confirm", dictionary, "--purge-within", "367d").failed(2, "366d");
+
+    JsonNode report =
+        run("erase", "gone.txt", "--confirm", dictionary, "--purge-within", "30d", "--json").json();
+
+    assertThat(report.get("state").asString()).isEqualTo("hidden");
+    assertThat(Duration.between(Instant.now(), Instant.parse(report.get("purge_by").asString())))
+        .isBetween(Duration.ofDays(29), Duration.ofDays(30));
+    write("codes.txt", model.codes(List.of("ann", person)));
+    assertThat(run("decode", "codes.txt", "--out", "-").succeeded().out()).isEqualTo("ann\n\n");
+    Cli.waitUntil(
+        () -> cli.run("status").out().matches("(?s).*\n" + dictionary + " [^\n]* in time .*"));
+    assertThat(filesWithThePerson(cluster)).isPositive();
+
+    run("erase", "gone.txt", "--confirm", dictionary).succeeded();
+    assertThat(filesWithThePerson(cluster)).isZero();
   }
 
   @Test

@@ -2,13 +2,18 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.permacode.cli.support.Times;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.EraseTask;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +38,13 @@ final class EraseCommand extends ColumnCommand {
       description = "Return once they are hidden, before their bytes are gone.")
   boolean noWait;
 
+  @Option(
+      names = "--purge-within",
+      paramLabel = "TIME",
+      description =
+          "Return once they are hidden, and give the nodes this long to remove their bytes, such as 30d. All erasures of that time then share one rewrite of the files.")
+  Duration purgeWithin = Duration.ZERO;
+
   record Report(
       String dictionary,
       long version,
@@ -40,11 +52,15 @@ final class EraseCommand extends ColumnCommand {
       long found,
       long notFound,
       String state,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String purgeBy,
       List<String> unreached) {}
 
   @Override
   void checkUsage() {
     super.checkUsage();
+    UsageException.check(
+        purgeWithin.compareTo(CatalogRequest.Erase.LONGEST_TERM) <= 0,
+        "--purge-within is at most %dd.".formatted(CatalogRequest.Erase.LONGEST_TERM.toDays()));
     UsageException.check(
         dryRun || confirmation.equals(name),
         "This removes the values from %1$s for good. To count them, add --dry-run. To go ahead, add --confirm %1$s."
@@ -59,14 +75,18 @@ final class EraseCommand extends ColumnCommand {
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
     EraseTask.Until until =
-        dryRun ? EraseTask.Until.COUNTED : noWait ? EraseTask.Until.HIDDEN : EraseTask.Until.GONE;
+        dryRun
+            ? EraseTask.Until.COUNTED
+            : noWait || purgeWithin.isPositive() ? EraseTask.Until.HIDDEN : EraseTask.Until.GONE;
     EraseTask.Result result =
         runTask(
             permacode,
             "stdin",
             (selection, targets, _) ->
-                new EraseTask(coding(selection, targets, values, Layout.WHOLE_TABLE), until));
+                new EraseTask(
+                    coding(selection, targets, values, Layout.WHOLE_TABLE), until, purgeWithin));
     List<String> unreached = result.unreached().stream().map(Object::toString).toList();
+    String purgeBy = result.purgeBy().map(it -> Times.instant(it.toEpochMilli())).orElse(null);
     printer.print(
         new Report(
             name,
@@ -75,6 +95,7 @@ final class EraseCommand extends ColumnCommand {
             result.found(),
             result.notFound(),
             until.name().toLowerCase(Locale.ROOT),
+            purgeBy,
             unreached),
         "%s %s from %s (version %d). Not found: %s.%s%s"
             .formatted(
@@ -83,7 +104,11 @@ final class EraseCommand extends ColumnCommand {
                 name,
                 result.version(),
                 counted(result.notFound(), "row"),
-                until == EraseTask.Until.HIDDEN ? " The nodes go on to remove the bytes." : "",
+                purgeBy != null
+                    ? " The nodes remove the bytes by " + purgeBy + "."
+                    : until == EraseTask.Until.HIDDEN && result.found() > 0
+                        ? " The nodes go on to remove the bytes."
+                        : "",
                 unreached.isEmpty()
                     ? ""
                     : " These nodes were not reached, and keep the bytes until they return: "

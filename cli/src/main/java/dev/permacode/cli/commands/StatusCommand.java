@@ -1,6 +1,7 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Table;
+import dev.permacode.cli.support.Times;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.ClusterStatus;
@@ -43,6 +44,11 @@ final class StatusCommand extends ClientCommand {
     }
     if (!status.dictionaries().isEmpty()) {
       blocks.add(dictionaries(status.dictionaries()));
+    }
+    List<DictionaryStatus> purging =
+        status.dictionaries().stream().filter(each -> each.purgeByMillis() > 0).toList();
+    if (!purging.isEmpty()) {
+      blocks.add(purges(purging));
     }
     if (!status.loads().isEmpty()) {
       blocks.add(loads(status.loads()));
@@ -124,6 +130,18 @@ final class StatusCommand extends ClientCommand {
           each.shardsDegraded(),
           each.shardsWithoutMajority(),
           each.replicasMoving());
+    }
+    return table.toString();
+  }
+
+  private static String purges(List<DictionaryStatus> dictionaries) {
+    Table table = new Table("ERASED FROM", "PURGE BY", "STATE", "MB TO REWRITE");
+    for (DictionaryStatus each : dictionaries) {
+      table.add(
+          each.name(),
+          String.valueOf(Times.instant(each.purgeByMillis())),
+          each.purgeByMillis() > System.currentTimeMillis() ? "in time" : "due",
+          Math.ceilDiv(each.bytesToPurge(), 1_000_000));
     }
     return table.toString();
   }

@@ -15,9 +15,11 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -38,21 +40,29 @@ public final class Erasure {
   private final ShardMap shardMap;
   private final Head version;
   private final int count;
+  private final Optional<Instant> purgeBy;
 
-  private Erasure(ShardMap shardMap, Head version, int count) {
+  private Erasure(ShardMap shardMap, Head version, int count, Optional<Instant> purgeBy) {
+    this.purgeBy = purgeBy;
     this.shardMap = shardMap;
     this.version = version;
     this.count = count;
   }
 
   static Erasure ofNothing(ShardMap shardMap, Head version) {
-    return new Erasure(shardMap, version, 0);
+    return new Erasure(shardMap, version, 0, Optional.empty());
   }
 
   static Erasure commit(ShardMap shardMap, CatalogRequest.Erase request) {
     LoadState.Committed done = (LoadState.Committed) shardMap.context.ask(request);
     shardMap.seen.note(done.lineage());
-    return new Erasure(shardMap, done.version().head(), request.positions().length);
+    long within = request.purgeWithinMillis();
+    return new Erasure(
+        shardMap,
+        done.version().head(),
+        request.positions().length,
+        Optional.of(Instant.ofEpochMilli(done.version().timeMillis() + within))
+            .filter(it -> within > 0));
   }
 
   /** The version that it is. If it has no strings, the one in which none was found. */
@@ -65,6 +75,11 @@ public final class Erasure {
     return count;
   }
 
+  /** When the nodes are to have removed the bytes at the latest. Empty if they do so at once. */
+  public Optional<Instant> purgeBy() {
+    return purgeBy;
+  }
+
   /** Returns once the strings no longer decode, and names the nodes that it could not reach. */
   public List<Address> awaitHidden() {
     return await(false);
@@ -73,9 +88,15 @@ public final class Erasure {
   /**
    * Returns once no node that can be reached has their bytes in a file, and names the others. Those
    * catch up when they return. Fails with {@code OUTCOME_UNKNOWN} if a node answers and gets no
-   * further.
+   * further. It is only for an erasure with no {@link #purgeBy}.
    */
   public List<Address> awaitGone() {
+    if (purgeBy.isPresent()) {
+      throw new IllegalStateException(
+          "The bytes may stay until "
+              + purgeBy.get()
+              + ". To have them gone now, erase the same codes with no term.");
+    }
     return await(true);
   }
 

@@ -459,7 +459,16 @@ public final class Snapshot {
    * but {@code OUTCOME_UNKNOWN}, nothing is erased.
    */
   public Erasure erase(Codes codes) {
-    return erase(codes, new long[0]);
+    return erase(codes, Duration.ZERO);
+  }
+
+  /**
+   * The same, but the nodes may keep the hidden bytes for so long, so that one rewrite of their
+   * files serves many erasures. With zero they remove them at once, and those of all earlier
+   * erasures too.
+   */
+  public Erasure erase(Codes codes, Duration purgeWithin) {
+    return erase(codes, new long[0], purgeWithin);
   }
 
   /**
@@ -467,7 +476,8 @@ public final class Snapshot {
    *
    * @param absent from {@link #fingerprintIfLost}
    */
-  public Erasure erase(Codes codes, long[] absent) {
+  public Erasure erase(Codes codes, long[] absent, Duration purgeWithin) {
+    CatalogRequest.Erase.checkTerm(purgeWithin);
     checkCodes(codes, Snapshot::atIndex);
     long[] distinct =
         LongStream.of(codes.array())
@@ -485,7 +495,7 @@ public final class Snapshot {
       throw head.notInThisHistory();
     }
     return new Snapshot(shardMap, lookups, now.lineage(), now.values(), Reading.EXACT)
-        .eraseAsNewest(distinct, LongStream.of(absent).sorted().distinct().toArray());
+        .eraseAsNewest(distinct, LongStream.of(absent).sorted().distinct().toArray(), purgeWithin);
   }
 
   /**
@@ -498,7 +508,7 @@ public final class Snapshot {
         : OptionalLong.of(shardMap.spec.hash().fingerprint(values, row));
   }
 
-  private Erasure eraseAsNewest(long[] distinct, long[] absent) {
+  private Erasure eraseAsNewest(long[] distinct, long[] absent, Duration purgeWithin) {
     for (long stray : rule().strays()) {
       if (Arrays.binarySearch(distinct, stray) >= 0) {
         throw PermacodeException.invalid(
@@ -509,7 +519,7 @@ public final class Snapshot {
     if (rule().kind() == ValueKind.BYTES && state.surveyed() < count()) {
       surveyBeforeErasing();
     }
-    return Erasure.commit(shardMap, lookups.toErase(lineage, distinct).withAbsent(absent));
+    return Erasure.commit(shardMap, lookups.toErase(lineage, distinct).with(absent, purgeWithin));
   }
 
   /** It is the last chance to learn their spellings. The next survey notices if it was missed. */

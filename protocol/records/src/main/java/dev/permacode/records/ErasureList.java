@@ -4,6 +4,7 @@ import dev.permacode.core.Digests;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
@@ -15,11 +16,13 @@ import java.util.stream.LongStream;
  *     lacks; and then of the values that its history did not have, and may have lost
  * @param retired the codes that its history had given up. Under one of those, a copy of the lost
  *     history may have the same string.
+ * @param term as in {@link ErasedPlaces}
  */
 public record ErasureList(
     @Tag(value = 1, since = 6) long[] codes,
     @Tag(value = 2, since = 6) long[] fingerprints,
-    @Tag(value = 3, since = 6) List<Retired> retired) {
+    @Tag(value = 3, since = 6) List<Retired> retired,
+    @Tag(value = 4, since = 6) Optional<PurgeTerm> term) {
   /** The codes above one and up to another. */
   public record Retired(@Tag(1) long after, @Tag(2) long upTo) {}
 
@@ -27,10 +30,12 @@ public record ErasureList(
     return new ErasureList(
         codes,
         LongStream.concat(Arrays.stream(fingerprints), Arrays.stream(absent)).toArray(),
-        retired);
+        retired,
+        term);
   }
 
   public long digest() {
-    return Digests.fold(Digests.fold(0, codes), fingerprints);
+    long ofStrings = Digests.fold(Digests.fold(0, codes), fingerprints);
+    return term.map(it -> Digests.fold(ofStrings, it.withinMillis())).orElse(ofStrings);
   }
 }

@@ -25,12 +25,13 @@ public record SealedVersions(
 
   /**
    * As much of a version as a history in a few words needs. An erasure's list is as in {@link
-   * ErasedPlaces}.
+   * ErasedPlaces}, and its deadline as in {@link VersionRecord#purgeByMillis}.
    */
   public record Landmark(
       @Tag(1) VersionRecord.Kind kind,
       @Tag(2) StoredHead parent,
       @Tag(3) StoredHead head,
       @Tag(4) long added,
-      @Tag(value = 810, since = 6) long list) {}
+      @Tag(value = 810, since = 6) long list,
+      @Tag(value = 820, since = 6) long purgeByMillis) {}
 }

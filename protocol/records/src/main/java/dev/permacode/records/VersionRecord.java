@@ -102,6 +102,11 @@ public record VersionRecord(
         Optional.of(word.places()));
   }
 
+  /** When an erasure's bytes are to be gone. With no term, that is the time of its commit. */
+  public long purgeByMillis() {
+    return erased.map(it -> it.term().map(PurgeTerm::deadlineMillis).orElse(timeMillis)).orElse(0L);
+  }
+
   /** For one from outside the catalog. */
   public boolean fits(DictionarySpec spec) {
     return counts.length == shards.length

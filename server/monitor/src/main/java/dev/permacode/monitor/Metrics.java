@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -106,6 +107,7 @@ final class Metrics {
         one(votersDown(cluster)));
     addShards(cluster.dictionaries());
     addLoads(cluster);
+    addPurges(cluster.dictionaries());
     addDictionaries(
         cluster.dictionaries().stream()
             .sorted(Comparator.comparingLong(DictionaryStatus::size).reversed())
@@ -142,6 +144,19 @@ final class Metrics {
         "permacode_cluster_replicas_to_move",
         "Replicas still to be rebuilt or moved.",
         one(sum(dictionaries, DictionaryStatus::replicasToMove)));
+  }
+
+  /** For the whole cluster, since a small dictionary may have no series of its own. */
+  private void addPurges(List<DictionaryStatus> dictionaries) {
+    LongStream deadlines = dictionaries.stream().mapToLong(DictionaryStatus::purgeByMillis);
+    page.gauge(
+        "permacode_cluster_purge_deadline_timestamp_seconds",
+        "When the oldest erased values that nodes may still have are to be gone, or 0.",
+        one(deadlines.filter(it -> it > 0).min().orElse(0) / 1e3));
+    page.gauge(
+        "permacode_cluster_purge_bytes",
+        "The size of the files that have such values.",
+        one(dictionaries.stream().mapToLong(DictionaryStatus::bytesToPurge).sum()));
   }
 
   private void addLoads(ClusterStatus cluster) {

@@ -109,6 +109,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
         degraded ? 1100 + 300 * (number % 3) : 0,
         sizes,
         0,
+        0,
+        0,
         0);
   }
 }

@@ -1,115 +1,123 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.Digests;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Set;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The positions of a dictionary's erased strings, in the shards that a node has. It never changes,
  * so whoever writes a slab goes by one list from start to end.
  *
+ * <p>The newest erasures may be <em>deferred</em>: their strings are hidden like any others, but
+ * their bytes may stay until a deadline. Each of those also has a list of its own. A slab's header
+ * has the digest of the positions that it was written without, so taking those lists away from the
+ * whole, the newest first, shows which erasures came after the slab. Nothing else is stored.
+ *
  * <p>It stays in memory for good, and no digest of a shard tells a tombstone from its string. So
  * each position is checked as it is used, and any call may throw {@code DAMAGED}.
  */
 public final class Erased {
-  public static final Erased NONE = new Erased(Map.of());
+  public static final Erased NONE = new Erased(Map.of(), new Grace(0, 0, 0), List.of());
 
-  private static final InShard NONE_IN_SHARD = new InShard(new long[0], new long[1]);
+  /** An erasure, with the positions that no earlier one has. */
+  private record Deferred(Grace grace, Map<Integer, ErasedInShard> added) {}
 
-  /** Rising positions, and the digest of those before each. Each array vouches for the other. */
-  private static final class InShard {
-    private final long[] positions;
-    private final long[] digests;
-    private volatile boolean hasChanged;
+  private final Map<Integer, ErasedInShard> byShard;
 
-    private InShard(long[] positions, long[] digests) {
-      this.positions = positions;
-      this.digests = digests;
-    }
+  /** Stands for all the erasures that are not deferred. It has the newest one's deadline. */
+  private final Grace over;
 
-    InShard plus(LongStream more) {
-      long[] added = more.filter(position -> !has(position)).sorted().distinct().toArray();
-      if (added.length == 0) {
-        return this;
-      }
-      long[] all = new long[positions.length + added.length];
-      long[] sums = new long[all.length + 1];
-      for (int i = 0, old = 0; i < all.length; i++) {
-        boolean takesOld =
-            old < positions.length && (i - old == added.length || positionAt(old) < added[i - old]);
-        long position = takesOld ? positionAt(old++) : added[i - old];
-        all[i] = position;
-        sums[i + 1] = sums[i] + Digests.mix(position);
-      }
-      return new InShard(all, sums);
-    }
+  /** By version. None has an earlier start or deadline than those before it. */
+  private final List<Deferred> deferred;
 
-    long positionAt(int index) {
-      long position = positions[index];
-      if (digests[index + 1] - digests[index] != Digests.mix(position)) {
-        hasChanged = true;
-        throw PermacodeException.damaged(
-            "The list of erased codes has changed in memory. Test this machine's memory.");
-      }
-      return position;
-    }
+  private volatile boolean deferredHasChanged;
 
-    /** A search that a changed position misled ends beside it. */
-    int countThrough(long position) {
-      int count = Spans.floor(Arrays.binarySearch(positions, position)) + 1;
-      for (int i = Math.max(0, count - 1); i <= count && i < positions.length; i++) {
-        positionAt(i);
-      }
-      return count;
-    }
-
-    boolean has(long position) {
-      int count = countThrough(position);
-      return count > 0 && positionAt(count - 1) == position;
-    }
-  }
-
-  private final Map<Integer, InShard> byShard;
-
-  private Erased(Map<Integer, InShard> byShard) {
+  private Erased(Map<Integer, ErasedInShard> byShard, Grace over, List<Deferred> deferred) {
     this.byShard = byShard;
+    this.over = over;
+    this.deferred = deferred;
   }
 
+  /** With strings whose bytes can't wait. */
   public Erased plus(int[] shards, long[] positions) {
-    Map<Integer, LongStream.Builder> more = new HashMap<>();
-    for (int i = 0; i < shards.length; i++) {
-      more.computeIfAbsent(shards[i], _ -> LongStream.builder()).add(positions[i]);
-    }
-    Map<Integer, InShard> all = new HashMap<>(byShard);
-    more.forEach((shard, some) -> all.put(shard, in(shard).plus(some.build())));
-    return new Erased(all);
+    return plus(shards, positions, Grace.NONE, 0);
   }
 
-  private InShard in(int shard) {
-    return byShard.getOrDefault(shard, NONE_IN_SHARD);
+  /**
+   * With an erasure's strings. Each shard's erasures must come in order, but one may come again
+   * with further shards.
+   */
+  public Erased plus(int[] shards, long[] positions, Grace grace, long nowMillis) {
+    Map<Integer, LongStream.Builder> named = new HashMap<>();
+    for (int i = 0; i < shards.length; i++) {
+      named.computeIfAbsent(shards[i], _ -> LongStream.builder()).add(positions[i]);
+    }
+    Map<Integer, ErasedInShard> added = new HashMap<>();
+    named.forEach((shard, some) -> added.put(shard, in(shard).lackedAmong(some.build())));
+    added.values().removeIf(ErasedInShard::isEmpty);
+
+    List<Deferred> waiting = deferredWith(new Deferred(grace, added));
+    Grace newest = over;
+    while (!waiting.isEmpty() && waiting.getFirst().grace.isOver(nowMillis)) {
+      Grace ended = waiting.removeFirst().grace;
+      newest = new Grace(ended.version(), 0, ended.deadlineMillis());
+    }
+    return new Erased(union(byShard, added), newest, List.copyOf(waiting));
+  }
+
+  private List<Deferred> deferredWith(Deferred erasure) {
+    NavigableMap<Long, Deferred> byVersion = new TreeMap<>();
+    deferred.forEach(each -> byVersion.put(each.grace.version(), each));
+    if (erasure.grace.version() > over.version()) {
+      byVersion.merge(
+          erasure.grace.version(),
+          erasure,
+          (known, again) -> new Deferred(known.grace, union(known.added, again.added)));
+    }
+    byVersion
+        .headMap(erasure.grace.version(), false)
+        .replaceAll((_, each) -> new Deferred(each.grace.noLaterThan(erasure.grace), each.added));
+    return new ArrayList<>(byVersion.values());
+  }
+
+  private static Map<Integer, ErasedInShard> union(
+      Map<Integer, ErasedInShard> some, Map<Integer, ErasedInShard> others) {
+    Map<Integer, ErasedInShard> all = new HashMap<>(some);
+    others.forEach((shard, more) -> all.merge(shard, more, ErasedInShard::plus));
+    return all;
+  }
+
+  private ErasedInShard in(int shard) {
+    return byShard.getOrDefault(shard, ErasedInShard.NONE);
   }
 
   public boolean isEmpty() {
     return byShard.isEmpty();
   }
 
+  /** The most that it takes, which is while the next erasure makes a copy. */
   public long heapBytes() {
-    return byShard.values().stream()
-        .mapToLong(some -> 2L * Long.BYTES * some.positions.length)
-        .sum();
+    return 2 * byShard.values().stream().mapToLong(ErasedInShard::heapBytes).sum()
+        + deferredLists().mapToLong(ErasedInShard::heapBytes).sum();
+  }
+
+  private Stream<ErasedInShard> deferredLists() {
+    return deferred.stream().flatMap(each -> each.added.values().stream());
   }
 
   public boolean has(int shard, long position) {
@@ -124,18 +132,17 @@ public final class Erased {
 
   /** Whether a check has failed, so that the list must be fetched again. */
   public boolean hasChanged() {
-    return byShard.values().stream().anyMatch(some -> some.hasChanged);
+    return deferredHasChanged || byShard.values().stream().anyMatch(ErasedInShard::hasChanged);
   }
 
   /** Of a shard's erased positions above one and up to another. It is 0 if there are none. */
   long digest(int shard, long after, long upTo) {
-    InShard some = in(shard);
-    return some.digests[some.countThrough(upTo)] - some.digests[some.countThrough(after)];
+    return in(shard).digest(after, upTo);
   }
 
   /** The ordinals of a link's erased strings. */
   NavigableSet<Integer> ordinalsIn(Link link) {
-    InShard some = in(link.slab().header().shard());
+    ErasedInShard some = in(link.slab().header().shard());
     return IntStream.range(
             some.countThrough(link.codeAt(0) - 1), some.countThrough(link.last().size()))
         .mapToObj(i -> link.ordinalOf(some.positionAt(i)))
@@ -170,7 +177,7 @@ public final class Erased {
 
   /** Which of the first so many positions of those ranges are erased. */
   public BitSet among(int count, int shard, long[] firstPositions, int[] counts) {
-    InShard some = in(shard);
+    ErasedInShard some = in(shard);
     BitSet chosen = new BitSet();
     for (int range = 0, done = 0, step; done < count; range++, done += step) {
       long before = firstPositions[range] - 1;
@@ -184,36 +191,33 @@ public final class Erased {
     return chosen;
   }
 
-  /**
-   * The files that may still have an erased string. Every slab counts, in use or not. A staged one
-   * may have any string that got its code after it was checked, since a rebase drops no bytes.
-   * Stray pages may have any string at all.
-   */
-  Set<PackFile> toRewrite(Collection<PackFile> files, Collection<ShardHolding> shards) {
-    if (isEmpty()) {
-      return Set.of();
-    }
-    Map<Slab, Long> ends = new HashMap<>();
-    shards.forEach(
-        shard -> shard.committed().forEach(link -> ends.put(link.slab(), link.last().size())));
-    return files.stream()
-        .filter(
-            file ->
-                file.hasStrayPages()
-                    || file.slabs().stream()
-                        .anyMatch(
-                            slab ->
-                                mayBeIn(slab.header(), ends.getOrDefault(slab, Long.MAX_VALUE))))
-        .collect(Collectors.toSet());
+  /** The grace of the oldest erasure of all, for a file that may have any string. */
+  public Optional<Grace> oldest() {
+    return byShard.keySet().stream()
+        .flatMap(shard -> oldestLacked(shard, Long.MIN_VALUE, Long.MAX_VALUE, 0).stream())
+        .min(Comparator.comparingLong(Grace::version));
   }
 
-  private boolean mayBeIn(SlabHeader slab, long end) {
-    return switch (slab.origin()) {
-      case SlabHeader.Staged staged -> digest(slab.shard(), staged.checkedSize(), end) != 0;
-      case SlabHeader.Merged merged -> {
-        long due = digest(slab.shard(), merged.codeBefore(), merged.last().size());
-        yield due != 0 && due != merged.erased();
+  /**
+   * The grace of the oldest erasure whose strings may still be among some of a shard's positions.
+   *
+   * @param written the {@link #digest} of those that were left out when they were written
+   */
+  Optional<Grace> oldestLacked(int shard, long after, long upTo, long written) {
+    long left = digest(shard, after, upTo);
+    Optional<Grace> oldest = Optional.empty();
+    for (int i = deferred.size() - 1; i >= 0 && left != 0 && left != written; i--) {
+      ErasedInShard added = deferred.get(i).added.getOrDefault(shard, ErasedInShard.NONE);
+      try {
+        long own = added.digest(after, upTo);
+        left -= own;
+        oldest = own == 0 ? oldest : Optional.of(deferred.get(i).grace);
+      } finally {
+        if (added.hasChanged()) {
+          deferredHasChanged = true;
+        }
       }
-    };
+    }
+    return left == 0 || left == written ? oldest : Optional.of(over);
   }
 }

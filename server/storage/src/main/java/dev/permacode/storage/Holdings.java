@@ -140,23 +140,25 @@ public interface Holdings extends AutoCloseable {
 
   // Erasing.
 
-  /**
-   * From now on these strings are written and salvaged as tombstones, and merges rewrite their
-   * files.
-   */
-  void noteErased(int[] shards, long[] positions);
-
   Erased erased();
 
-  /** For a list that {@linkplain Erased#hasChanged has changed}. */
+  /**
+   * From now on these strings are written and salvaged as tombstones, and merges rewrite their
+   * files once their graces start.
+   */
   void replaceErased(Erased all);
+
+  /** The oldest erasure whose strings some files may still have, and the size of all such files. */
+  record PurgeOwed(Grace grace, long bytes) {}
+
+  Optional<PurgeOwed> purgeOwed();
 
   /** Clears the cache of what searches have found, when there is reason to distrust them. */
   void forgetRecent();
 
   /**
-   * The size of the files, finished or not, that may have an erased string. With none, they are
-   * durably gone.
+   * The size of the files, finished or not, that may have an erased string whose grace has started.
+   * With none, those are durably gone.
    */
   OptionalLong bytesToErase();
 

@@ -12,8 +12,10 @@ import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -48,7 +50,7 @@ final class PackHoldings implements Holdings {
 
   private final OpenWriters writers = new OpenWriters();
   private volatile Set<Integer> everHere = Set.of();
-  private volatile Erased erased = Erased.NONE;
+  private volatile DirtyFiles dirty = new DirtyFiles(Erased.NONE);
   private volatile RecentStrings recent;
   private boolean closed;
 
@@ -62,7 +64,7 @@ final class PackHoldings implements Holdings {
     this.slabs = new SlabsByShard(spec, files, departed);
     this.hash = spec.hash();
     this.secondHash = spec.hash();
-    this.recent = new RecentStrings(cache, erased);
+    this.recent = new RecentStrings(cache, erased());
     this.indexes = new Indexes(scheduler, this);
     this.indexUpkeep = new IndexUpkeep(scheduler, this);
     place(placed);
@@ -289,7 +291,7 @@ final class PackHoldings implements Holdings {
   public List<byte[]> decode(Chain[] chains, int[] shards, long[] codes) {
     // Taken first, so that it is closed by any erasure that this does not know of.
     PopularStrings popular = recent.popular;
-    Erased known = erased;
+    Erased known = erased();
     Decoded strings = new Decoded(known.isEmpty() ? null : i -> known.has(shards[i], codes[i]));
     if (!popular.decode(chains, codes, strings, newFinder())) {
       throw Chain.notInShard();
@@ -354,15 +356,8 @@ final class PackHoldings implements Holdings {
   }
 
   @Override
-  public synchronized void noteErased(int[] inShards, long[] positions) {
-    if (positions.length > 0) {
-      replaceErased(erased.plus(inShards, positions));
-    }
-  }
-
-  @Override
   public synchronized void replaceErased(Erased all) {
-    erased = all;
+    dirty = new DirtyFiles(all);
     writers.noteErasure();
     forgetRecent();
   }
@@ -379,12 +374,29 @@ final class PackHoldings implements Holdings {
   @Override
   public synchronized void forgetRecent() {
     recent.close();
-    recent = closed ? recent : new RecentStrings(cache, erased);
+    recent = closed ? recent : new RecentStrings(cache, erased());
   }
 
   @Override
   public Erased erased() {
-    return erased;
+    return dirty.erased;
+  }
+
+  /** The files that have an erased string whose bytes can wait no longer. */
+  Set<PackFile> filesToPurge() {
+    long now = scheduler.now().toEpochMilli();
+    Map<PackFile, Grace> due = dirty.among(files(), shards());
+    due.values().removeIf(grace -> !grace.hasStarted(now));
+    return due.keySet();
+  }
+
+  @Override
+  public Optional<PurgeOwed> purgeOwed() {
+    Map<PackFile, Grace> found = dirty.among(files(), shards());
+    long bytes = found.keySet().stream().mapToLong(PackFile::size).sum();
+    return (unreadable().isEmpty() ? found.values().stream() : erased().oldest().stream())
+        .min(Comparator.comparingLong(Grace::version))
+        .map(grace -> new PurgeOwed(grace, bytes));
   }
 
   @Override
@@ -400,7 +412,7 @@ final class PackHoldings implements Holdings {
     List<String> listed = disk.list();
     names.addAll(writers.begunSinceErasure());
     Set<PackFile> clean = new HashSet<>(files());
-    clean.removeAll(erased.toRewrite(clean, shards()));
+    clean.removeAll(filesToPurge());
     clean.forEach(file -> names.add(file.name()));
     OptionalLong bytes =
         listed.stream()

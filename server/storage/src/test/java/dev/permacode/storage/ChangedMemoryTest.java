@@ -96,8 +96,9 @@ class ChangedMemoryTest {
   @ParameterizedTest
   @ValueSource(strings = {"positions", "digests"})
   void inTheErasedPositions(String array) throws ReflectiveOperationException {
-    long[] positions = {3, 20, 21, 40, 77};
-    for (int bit = 0; bit < positions.length * Long.SIZE; bit++) {
+    long[] positions = {3, 20, 21, 40, 41, 42, 50, 51, 52, 60, 61, 62, 63, 70, 71, 72, 75, 77};
+    int longs = arrayOf(Erased.NONE.plus(new int[positions.length], positions), array).length;
+    for (int bit = 0; bit < longs * Long.SIZE; bit++) {
       Erased erased = Erased.NONE.plus(new int[positions.length], positions);
       flip(erased, array, bit);
 
@@ -119,7 +120,7 @@ class ChangedMemoryTest {
   @Test
   void inTheErasedPositionsOfAFileThatIsAboutToBeRewritten() throws ReflectiveOperationException {
     TestReplica.load(numbered(0, 100), replica);
-    replica.holdings.noteErased(new int[5], new long[] {3, 20, 30, 40, 77});
+    replica.noteErased(new int[5], new long[] {3, 20, 30, 40, 77});
     flip(replica.holdings.erased(), "positions", 2 * Long.SIZE);
 
     assertThatThrownBy(replica::merge).hasMessageContaining("changed in memory");
@@ -127,7 +128,11 @@ class ChangedMemoryTest {
 
   private static void flip(Erased erased, String array, int bit)
       throws ReflectiveOperationException {
+    arrayOf(erased, array)[bit / Long.SIZE] ^= 1L << bit;
+  }
+
+  private static long[] arrayOf(Erased erased, String name) throws ReflectiveOperationException {
     Object inShard = ((Map<?, ?>) field(Erased.class, "byShard").get(erased)).get(0);
-    ((long[]) field(inShard.getClass(), array).get(inShard))[bit / Long.SIZE] ^= 1L << bit;
+    return (long[]) field(inShard.getClass(), name).get(inShard);
   }
 }

@@ -31,7 +31,7 @@ class ErasingTest {
     TestReplica.load(ids, replica);
     long[] erased = {1, 2, 300, 9000, 9001, STRINGS};
 
-    replica.holdings.noteErased(new int[erased.length], erased);
+    replica.noteErased(new int[erased.length], erased);
     assertThat(replica.merge()).isTrue();
 
     LongStream.Builder tombstones = LongStream.builder();
@@ -64,7 +64,7 @@ class ErasingTest {
     replica.tidy();
     assertThat(packsWithTheSecret(replica)).hasSize(2);
 
-    replica.holdings.noteErased(new int[1], new long[] {2});
+    replica.noteErased(new int[1], new long[] {2});
     replica.tidy();
 
     assertThat(replica.holdings.bytesToErase()).isEmpty();
@@ -84,7 +84,7 @@ class ErasingTest {
     List<String> shortOnes = IntStream.range(0, STRINGS).mapToObj(Integer::toString).toList();
     Stream<String> longOnes = IntStream.range(0, 100).mapToObj(i -> i + "x".repeat(30_000));
     TestReplica.load(Stream.concat(shortOnes.stream(), longOnes).toList(), replica);
-    replica.holdings.noteErased(
+    replica.noteErased(
         new int[STRINGS], shortOnes.stream().mapToLong(reference.codes::get).toArray());
 
     assertThat(new TestReplica(reference, 2).repairFrom(replica)).isTrue();
@@ -96,7 +96,7 @@ class ErasingTest {
     try (PackWriter before = replica.holdings.newWriter(Priority.REPAIR)) {
       replica.holdings.place(new int[] {1});
       assertThat(replica.holdings.shardsEverHere()).contains(0);
-      replica.holdings.noteErased(new int[1], new long[] {1});
+      replica.noteErased(new int[1], new long[] {1});
       assertThat(replica.holdings.bytesToErase()).hasValue(0);
       before.append(new byte[7], 7);
       assertThat(replica.holdings.bytesToErase()).hasValue(7);

@@ -128,7 +128,7 @@ class NumberingTest {
     }
     TestReplica copy = new TestReplica(reference, 2);
     assertThat(copy.repairFrom(source)).isTrue();
-    copy.holdings.noteErased(new int[] {0}, new long[] {7});
+    copy.noteErased(new int[] {0}, new long[] {7});
     assertThat(copy.merge()).isTrue();
     copy.index();
     Chain chain = copy.holdings.shard(0).chain();

@@ -155,6 +155,10 @@ final class TestReplica {
     return whole;
   }
 
+  void noteErased(int[] shards, long[] positions) {
+    holdings.replaceErased(holdings.erased().plus(shards, positions));
+  }
+
   boolean merge() {
     Optional<Compaction> due =
         Compaction.claim(

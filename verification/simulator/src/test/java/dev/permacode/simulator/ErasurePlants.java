@@ -62,6 +62,20 @@ final class ErasurePlants {
                   "mayQuoteAHiddenValue.rethrowUnless(PermacodeException.Kind.INVALID);",
                   "mayQuoteAHiddenValue.rethrowUnless(PermacodeException.Kind.DENIED);")),
           new Plant(
+              "a resting node sleeps through a deadline",
+              "test PurgeDeadlinesTest aShorterTermCountsAndALongerOneDoesNot",
+              new Edit(
+                  "server.replica.Replicas",
+                  "replica.shards.history.erasures.isTimeToPurge()",
+                  "false")),
+          new Plant(
+              "a plain erasure passes for the same values' deferred one",
+              "test PurgeDeadlinesTest aPlainErasureOfTheSameValueRemovesAllThatWait",
+              new Edit(
+                  KEEPER,
+                  "long id = list.digest() | 1;",
+                  "long id = Digests.fold(0, list.codes()) | 1;")),
+          new Plant(
               "a lease never ends",
               "test LostErasuresTest aStandbyHidesItsOriginalsErasureWithinALease",
               new Edit(

@@ -232,7 +232,10 @@ class LostErasuresTest extends OperatedCluster {
         it -> {
           Snapshot latest = it.dictionary(IDS).latest();
           Strings person = Strings.of(List.of(PERSON));
-          latest.erase(latest.find(person), latest.fingerprintIfLost(person, 0).stream().toArray());
+          latest.erase(
+              latest.find(person),
+              latest.fingerprintIfLost(person, 0).stream().toArray(),
+              Duration.ZERO);
         });
     call(it -> it.drop(IDS));
     restoreBackupAs(IDS);

@@ -35,9 +35,9 @@ final class StoragePlants {
               "an erasure overlooks the strings that a rebase dropped",
               "test ImportAndEraseTest aLoadFromBeforeAnErasureGetsTheOldCodeAndLeavesNoBytes",
               new Edit(
-                  "storage.Erased",
-                  "staged.checkedSize(), end)",
-                  "end == Long.MAX_VALUE ? end : end - 1, end)")),
+                  "storage.DirtyFiles",
+                  "shard, staged.checkedSize(),",
+                  "shard, ends.containsKey(slab) ? ends.get(slab) - 1 : Long.MAX_VALUE,")),
           new Plant(
               "an erased string is decoded until its file is rewritten",
               "test ImportAndEraseTest aNodeThatMissedAnErasureHidesItAtOldVersionsThoughItCannotRewrite",

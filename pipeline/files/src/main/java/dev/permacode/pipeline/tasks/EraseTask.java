@@ -19,14 +19,21 @@ import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.dataset.Part;
 import dev.permacode.pipeline.folders.input.Inputs;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Erases the values of a column from their dictionary. */
-public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Result> {
+/**
+ * Erases the values of a column from their dictionary. Their bytes may stay for {@code
+ * purgeWithin}.
+ */
+public record EraseTask(Coding coding, Until until, Duration purgeWithin)
+    implements Task<EraseTask.Result> {
   /** How far it goes. */
   public enum Until {
     COUNTED,
@@ -41,7 +48,12 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
    * @param notFound how many rows have a value that it lacks, or an invalid one
    */
   public record Result(
-      long version, long rows, long found, long notFound, List<Address> unreached) {}
+      long version,
+      long rows,
+      long found,
+      long notFound,
+      List<Address> unreached,
+      Optional<Instant> purgeBy) {}
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
@@ -62,12 +74,25 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
     }
     Codes codes = new Codes(search.found.stream().mapToLong(code -> code).toArray());
     if (until == Until.COUNTED) {
-      return new Result(snapshot.version(), search.rows, codes.count(), search.notFound, List.of());
+      return new Result(
+          snapshot.version(),
+          search.rows,
+          codes.count(),
+          search.notFound,
+          List.of(),
+          Optional.empty());
     }
     means.progress().show("Erasing");
-    Erasure erasure = snapshot.erase(codes, search.absent.stream().mapToLong(it -> it).toArray());
+    Erasure erasure =
+        snapshot.erase(codes, search.absent.stream().mapToLong(it -> it).toArray(), purgeWithin);
     List<Address> unreached = until == Until.GONE ? erasure.awaitGone() : erasure.awaitHidden();
-    return new Result(erasure.version(), search.rows, erasure.count(), search.notFound, unreached);
+    return new Result(
+        erasure.version(),
+        search.rows,
+        erasure.count(),
+        search.notFound,
+        unreached,
+        erasure.purgeBy());
   }
 
   private record InFile(Column column) implements Origin {

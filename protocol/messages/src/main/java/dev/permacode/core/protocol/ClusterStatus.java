@@ -167,6 +167,9 @@ public record ClusterStatus(
    * Shards are measured in strings. A degraded shard lacks a replica but has a majority.
    *
    * @param recentSizes the size at each of the last versions, the oldest first
+   * @param purgeByMillis when the oldest erased values that nodes may still have are to be gone; 0
+   *     if they have none
+   * @param bytesToPurge the size of the files that have such values, on the nodes that are up
    */
   public record DictionaryStatus(
       @Tag(1) String name,
@@ -185,7 +188,9 @@ public record ClusterStatus(
       @Tag(14) int replicasToMove,
       @Tag(15) long[] recentSizes,
       @Tag(600) long changedMillis,
-      @Tag(601) long backedUpMillis) {}
+      @Tag(601) long backedUpMillis,
+      @Tag(value = 820, since = 6) long purgeByMillis,
+      @Tag(value = 821, since = 6) long bytesToPurge) {}
 
   /** A worker stays on the list, up or down, until it is drained. */
   public record WorkerStatus(

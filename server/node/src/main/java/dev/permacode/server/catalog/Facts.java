@@ -14,6 +14,7 @@ import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.Frame;
+import dev.permacode.records.PurgeTerm;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
@@ -202,15 +203,21 @@ public final class Facts {
         catalog.read(dictionary, log -> List.copyOf(log.erasures.tailSet(request.after(), false)));
     IntStream.Builder shards = IntStream.builder();
     LongStream.Builder positions = LongStream.builder();
-    for (int next = 0, bytes = 0; next < versions.size() && versions.get(next) <= through; next++) {
+    List<Reply.ErasureTerm> terms = new ArrayList<>();
+    for (int next = 0, count = 0, bytes = 0;
+        next < versions.size() && versions.get(next) <= through;
+        next++) {
       VersionRecord record = record(dictionary, versions.get(next));
       ErasedPlaces places = record.erased().orElseThrow();
       for (int i = 0; i < places.shards().length; i++) {
         if (Arrays.binarySearch(request.shards(), places.shards()[i]) >= 0) {
           shards.add(places.shards()[i]);
           positions.add(places.positions()[i]);
+          count++;
         }
       }
+      long within = places.term().map(PurgeTerm::withinMillis).orElse(0L);
+      terms.add(new Reply.ErasureTerm(versions.get(next), count, within, record.purgeByMillis()));
       bytes += record.weight();
       through = bytes < MAX_RECORD_BYTES ? through : versions.get(next);
     }
@@ -224,7 +231,8 @@ public final class Facts {
                     .filter(it -> it.getValue() > request.after() && it.getValue() <= last)
                     .mapToLong(Map.Entry::getKey)
                     .toArray());
-    return new Reply.Erased(shards.build().toArray(), positions.build().toArray(), lineage, lists);
+    return new Reply.Erased(
+        shards.build().toArray(), positions.build().toArray(), lineage, lists, terms);
   }
 
   public Reply.Records records(CatalogRequest.ReadRecords request) {

@@ -161,7 +161,8 @@ final class SealedRecords {
                 record.parent(),
                 StoredHead.of(version.head()),
                 version.added(),
-                record.erased().map(ErasedPlaces::list).orElse(0L)));
+                record.erased().map(ErasedPlaces::list).orElse(0L),
+                record.purgeByMillis()));
       }
     }
   }

@@ -50,6 +50,9 @@ final class VersionLog {
   /** The versions that erased strings. */
   final NavigableSet<Long> erasures = new TreeSet<>();
 
+  /** When their bytes are to be gone. */
+  final NavigableSet<Long> purgeDeadlines = new TreeSet<>();
+
   /** Those versions by the ids of their lists, the oldest first. */
   final SequencedMap<Long, Long> lists = new LinkedHashMap<>();
 
@@ -85,13 +88,16 @@ final class VersionLog {
     System.arraycopy(saved.shardDigests(), 0, shardDigests, 0, shardDigests.length);
     saved.landmarks().stream()
         .filter(each -> each.kind() == VersionRecord.Kind.ERASE)
-        .forEach(each -> noteErasure(each.head().toHead(), each.list()));
+        .forEach(each -> noteErasure(each.head().toHead(), each.list(), each.purgeByMillis()));
   }
 
   /** An earlier release's erasure has its version's digest as the id of its list. */
-  private void noteErasure(Head version, long list) {
+  private void noteErasure(Head version, long list, long purgeByMillis) {
     long id = list == 0 ? version.digest() : list;
     erasures.add(version.version());
+    // Its purge takes the bytes of earlier erasures along.
+    purgeDeadlines.tailSet(purgeByMillis, false).clear();
+    purgeDeadlines.add(purgeByMillis);
     lists.put(id, version.version());
     if (list == 0) {
       earlierLists.add(id);
@@ -209,7 +215,7 @@ final class VersionLog {
             record.weight(),
             keep(Codec.encode(VersionRecord.class, record))));
     changedMillis = record.timeMillis();
-    record.erased().ifPresent(places -> noteErasure(head(), places.list()));
+    record.erased().ifPresent(places -> noteErasure(head(), places.list(), record.purgeByMillis()));
     record.addTo(shardSizes, shardDigests);
   }
 

@@ -14,6 +14,7 @@ import dev.permacode.records.Command;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
+import dev.permacode.records.PurgeTerm;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
@@ -185,11 +186,18 @@ public final class ErasureKeeper {
   /** Returns once it is committed. */
   LoadState erase(CatalogRequest.Erase request) {
     refuseUnlessErasable(request);
-    ErasedPlaces places = new ErasedPlaces(request.shards(), request.positions());
+    long within = request.purgeWithinMillis();
+    PurgeTerm term = new PurgeTerm(within, office.scheduler.now().toEpochMilli() + within);
+    ErasedPlaces places =
+        new ErasedPlaces(request.shards(), request.positions())
+            .withTerm(Optional.of(term).filter(_ -> within > 0));
 
     return erasing.await(
         List.of(
-            request.dictionary(), request.at(), Digests.fold(places.digest(), request.absent())),
+            request.dictionary(),
+            request.at(),
+            Digests.fold(places.digest(), request.absent()),
+            within),
         () -> erase(request, places),
         PermacodeException.unavailable("The erasure is still being written down.").afterChange());
   }

@@ -68,7 +68,8 @@ final class ListedStrings {
         office.catalog.lineage(dictionary).resumptions().stream()
             .filter(it -> it.retired() > 0)
             .map(it -> new ErasureList.Retired(it.sizeBefore(), it.size()))
-            .toList());
+            .toList(),
+        places.term());
   }
 
   /**
@@ -95,7 +96,7 @@ final class ListedStrings {
       }
     }
     long[] positions = found.build().sorted().distinct().toArray();
-    return new ErasedPlaces(shardsOf(positions, false), positions);
+    return new ErasedPlaces(shardsOf(positions, false), positions).withTerm(list.term());
   }
 
   /** The next one that has a string, or is beyond the head. An import's gaps can be vast. */

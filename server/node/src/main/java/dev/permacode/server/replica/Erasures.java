@@ -10,17 +10,21 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.storage.Erased;
+import dev.permacode.storage.Grace;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Tells a dictionary's files of its erasures. It runs before the node takes in any version's
@@ -29,12 +33,17 @@ import java.util.function.Consumer;
 final class Erasures {
   private static final System.Logger LOG = System.getLogger(Erasures.class.getName());
 
+  /** A purge starts this long before its deadline, or half way there if that is later. */
+  private static final Duration TIME_TO_PURGE = Duration.ofDays(3);
+
   private final Machine machine;
   private final Holdings holdings;
   private final Consumer<Lineage> history;
   private final Permits fetching;
+  private final Permits stocktaking;
   private final AtomicLong heardOf = new AtomicLong();
   private volatile Known known = new Known(0, Set.of(), Set.of());
+  private volatile Optional<Holdings.PurgeOwed> owed = Optional.empty();
 
   /**
    * The files have been told of all that the versions up to this one erased in these shards. Those
@@ -48,6 +57,7 @@ final class Erasures {
     this.holdings = holdings;
     this.history = history;
     this.fetching = new Permits(machine.scheduler(), 1);
+    this.stocktaking = new Permits(machine.scheduler(), 1);
   }
 
   void learnThrough(long version) {
@@ -71,9 +81,13 @@ final class Erasures {
         && (known.version == 0 || known.shards.size() == holdings.shardsEverHere().size());
   }
 
-  /** Fetches what an earlier try could not, and mends a list that has changed or lacks a shard. */
+  /**
+   * Fetches what an earlier try could not, mends a list that has changed or lacks a shard, and sees
+   * what is left to purge.
+   */
   void renew() {
     learnThrough(heardOf.get());
+    takeStock();
   }
 
   /** Before a decode: any value may be among those of an erasure that is yet to be fetched. */
@@ -106,12 +120,7 @@ final class Erasures {
     Set<Long> lists = new HashSet<>(known.lists);
     if (holdings.erased().hasChanged()) {
       AtomicReference<Erased> all = new AtomicReference<>(Erased.NONE);
-      list(
-          0,
-          version,
-          numbers,
-          lists,
-          some -> all.set(all.get().plus(some.shards(), some.positions())));
+      list(0, version, numbers, lists, some -> all.set(plus(all.get(), some)));
       holdings.replaceErased(all.get());
       LOG.log(Level.WARNING, "The list of erased codes had changed. Test this machine's memory.");
     } else {
@@ -121,9 +130,66 @@ final class Erasures {
           version,
           numbers,
           lists,
-          some -> holdings.noteErased(some.shards(), some.positions()));
+          some -> {
+            if (!some.erasures().isEmpty()) {
+              holdings.replaceErased(plus(holdings.erased(), some));
+            }
+          });
     }
     known = new Known(version, shards, lists);
+  }
+
+  /** Each addition copies the list, so the erasures whose time is over are added together. */
+  private Erased plus(Erased earlier, Reply.Erased page) {
+    long now = machine.scheduler().now().toEpochMilli();
+    List<Reply.ErasureTerm> terms = page.erasures();
+    int lastOver =
+        IntStream.range(0, terms.size())
+            .filter(i -> graceOf(terms.get(i)).isOver(now))
+            .max()
+            .orElse(0);
+    Erased all = earlier;
+    int from = 0;
+    for (Reply.ErasureTerm term : terms.subList(lastOver, terms.size())) {
+      all =
+          all.plus(
+              Arrays.copyOfRange(page.shards(), from, term.end()),
+              Arrays.copyOfRange(page.positions(), from, term.end()),
+              graceOf(term),
+              now);
+      from = term.end();
+    }
+    return all;
+  }
+
+  private static Grace graceOf(Reply.ErasureTerm term) {
+    long margin = Math.min(TIME_TO_PURGE.toMillis(), term.withinMillis() / 2);
+    long start = term.withinMillis() == 0 ? 0 : term.deadlineMillis() - margin;
+    return new Grace(term.version(), start, term.deadlineMillis());
+  }
+
+  /** Works out afresh what the files owe, for {@link #purge} and {@link #isTimeToPurge}. */
+  private void takeStock() {
+    if (holdings.erased().isEmpty()) {
+      return;
+    }
+    stocktaking.run(
+        () ->
+            owed =
+                Drops.keptOriginalOf(machine, holdings.spec().id())
+                    .flatMap(_ -> holdings.erased().oldest())
+                    .map(grace -> new Holdings.PurgeOwed(grace, 0))
+                    .or(holdings::purgeOwed));
+  }
+
+  Optional<Reply.Purge> purge() {
+    return owed.map(
+        it -> new Reply.Purge(holdings.spec().id(), it.grace().deadlineMillis(), it.bytes()));
+  }
+
+  boolean isTimeToPurge() {
+    long now = machine.scheduler().now().toEpochMilli();
+    return owed.filter(it -> it.grace().hasStarted(now)).isPresent();
   }
 
   private void list(
@@ -147,6 +213,7 @@ final class Erasures {
    * @param leastBase as in {@link LoadBases#least}
    */
   Reply.Verified check(Head erasure, long leastBase) {
+    takeStock();
     List<ShardHolding> behind = holdings.shards().stream().filter(ShardHolding::isBehind).toList();
     if (holdings.erased().hasAny(leastBase, erasure.size())) {
       return new Reply.Verified(

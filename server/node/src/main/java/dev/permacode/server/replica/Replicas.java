@@ -43,7 +43,7 @@ final class Replicas implements AutoCloseable {
     this.reserve = new Reserve(machine.scheduler());
     this.machine = machine;
     this.roundsAtRest = new Rounds<>(machine.scheduler(), it -> it.activity, TURNS_AT_REST);
-    this.space = new Reply.Space(0, List.of(), machine.memoryBytes(), false);
+    this.space = new Reply.Space(0, List.of(), machine.memoryBytes(), false, List.of());
     this.opening = new Permits(machine.scheduler(), 1);
   }
 
@@ -138,12 +138,14 @@ final class Replicas implements AutoCloseable {
   }
 
   /**
-   * All that a resting node does: it wakes the dictionaries whose files have vanished or changed.
+   * All that a resting node does: it wakes the dictionaries whose files have vanished or changed,
+   * or are due for a purge.
    */
   void watchWhileResting() {
     for (Replica replica : roundsAtRest.next(allOpen())) {
       try {
-        if (replica.shards.holdings.files().stream().anyMatch(StoredFile::hasChangedSize)) {
+        if (replica.shards.history.erasures.isTimeToPurge()
+            || replica.shards.holdings.files().stream().anyMatch(StoredFile::hasChangedSize)) {
           replica.activity.note();
         }
       } catch (PermacodeException upkeepWillTell) {
@@ -183,7 +185,8 @@ final class Replicas implements AutoCloseable {
             Math.max(0, spare),
             diskFull ? stranded() : List.of(),
             machine.memoryBytes(),
-            erasedBytes > Math.max(LEAST_ERASURE_BYTES, machine.memoryBytes() / 3));
+            erasedBytes > Math.max(LEAST_ERASURE_BYTES, machine.memoryBytes() / 3),
+            List.of());
   }
 
   private List<Reply.Stranded> stranded() {
@@ -193,7 +196,11 @@ final class Replicas implements AutoCloseable {
   }
 
   Reply.Space space() {
-    return space;
+    return space.withPurges(purges());
+  }
+
+  List<Reply.Purge> purges() {
+    return allOpen().stream().flatMap(it -> it.shards.history.erasures.purge().stream()).toList();
   }
 
   boolean isDiskFull() {

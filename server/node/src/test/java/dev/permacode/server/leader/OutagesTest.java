@@ -37,7 +37,8 @@ class OutagesTest {
 
   /** With nothing to spare, it is full and refuses loads. */
   private static Reply.Health disk(long stored, long spare) {
-    return FakeNodes.health(0, stored, new Reply.Space(spare, List.of(), 0, false), spare == 0);
+    return FakeNodes.health(
+        0, stored, new Reply.Space(spare, List.of(), 0, false, List.of()), spare == 0);
   }
 
   private List<Integer> eligibleAfter(int seconds) {

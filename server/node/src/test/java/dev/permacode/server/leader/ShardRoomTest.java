@@ -63,7 +63,7 @@ class ShardRoomTest {
             false,
             false,
             Optional.empty(),
-            new Reply.Space(0, List.of(), 32 << 20, false),
+            new Reply.Space(0, List.of(), 32 << 20, false, List.of()),
             false,
             List.of(),
             false));

@@ -11,7 +11,6 @@ import dev.permacode.records.StoredRule;
 import dev.permacode.records.StoredSpec;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.testkit.Cli;
-import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -91,17 +90,10 @@ class LongBackupTest {
 
   @Test
   void itIsReadWithinTheCommandsMemory() throws Exception {
-    backUpDay(1);
-    check().succeeded();
-    for (int day = 2; day <= 21; day++) {
+    for (int day = 1; day <= 21; day++) {
       backUpDay(day);
     }
 
-    Cli.Result result = check();
-
-    if (result.status() != 0) {
-      result.failed(1, "memory");
-    }
-    KnownIssue.expectFailure("long-backup-outgrows-the-memory", result::succeeded);
+    check().succeeded();
   }
 }

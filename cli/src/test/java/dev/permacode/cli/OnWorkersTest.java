@@ -163,6 +163,18 @@ final class OnWorkersTest extends Workbench {
     cli.run("worker", "--root", "lake", "--backup-root", "lake/in").failed(2, "overlaps");
     cli.run("worker", "--root", "lake/in", "--backup-root", "lake").failed(2, "overlaps");
 
+    run("backup", "--to", "safe/erased", "--on-workers").succeeded();
+    run("load", write("gone.txt", List.of(user(1_000_003)))).succeeded();
+    run("backup", "--to", "safe/erased", "--on-workers").succeeded();
+    run("erase", "gone.txt", "--confirm", dictionary, "--purge-within", "1d").succeeded();
+    assertThat(
+            run("backup", "--to", "safe/erased", "--on-workers", "--json")
+                .json()
+                .get("bytes")
+                .asLong())
+        .isBetween(1L, 1000L);
+    run("restore", "--from", "safe/erased", "--check-only").succeeded();
+
     run("backup", "--to", "lake/later").succeeded();
     String stray = "lake/later/" + filesIn("lake/later").getFirst();
     run("load", stray, "--format", "txt", "--on-workers").failed(1, "in a backup");

@@ -6,6 +6,7 @@ import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.Words;
+import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.ClusterStatus;
@@ -13,6 +14,8 @@ import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.worker.Workers;
 import dev.permacode.pipeline.worker.WorkersCarrier;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,13 @@ final class RestoreCommand extends DictionaryCommand {
           "Restore though the backup lacks an erasure that an earlier release made, and that has no list in the witness. You must then repeat it.")
   boolean eraseAgain;
 
+  @Option(
+      names = "--spill-dir",
+      paramLabel = "DIR",
+      description =
+          "Where the lists of a long backup wait, in files that have no name. Default: the temporary folder.")
+  @Nullable Path spillFolder;
+
   @Mixin final WorkersOption onWorkers = new WorkersOption();
 
   @Override
@@ -60,19 +70,21 @@ final class RestoreCommand extends DictionaryCommand {
   private Backup open() throws IOException {
     return Backup.open(
         invocation.location(from),
-        version == null ? OptionalLong.empty() : OptionalLong.of(version));
+        version == null ? OptionalLong.empty() : OptionalLong.of(version),
+        spillFolder == null
+            ? ClientOptions.defaults().spillFolder()
+            : Files.createDirectories(spillFolder));
   }
 
   @Override
   boolean runOffline() throws IOException {
     if (checkOnly) {
       Summary found;
-      try (ProgressLine progress = new ProgressLine()) {
+      try (Backup backup = open();
+          ProgressLine progress = new ProgressLine()) {
         found =
-            open()
-                .check(
-                    new SystemScheduler(),
-                    (count, total) -> progress.show("Checking", count, total));
+            backup.check(
+                new SystemScheduler(), (count, total) -> progress.show("Checking", count, total));
       }
       printer.print(
           found,
@@ -90,7 +102,13 @@ final class RestoreCommand extends DictionaryCommand {
 
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
-    Backup backup = open();
+    try (Backup backup = open()) {
+      restore(backup, permacode);
+    }
+  }
+
+  private void restore(Backup backup, Permacode permacode)
+      throws IOException, InterruptedException {
     cluster.firstAnswer(permacode::list);
     int copies = replicas != null ? replicas : fitting(backup.replicas(), permacode.status());
     Summary done;

@@ -1,8 +1,13 @@
 package dev.permacode.backup;
 
+import dev.permacode.client.ClientOptions;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Budget;
+import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.strings.PackedBlock;
@@ -10,94 +15,111 @@ import dev.permacode.records.BackupManifest;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.store.Location;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A finished backup, as far as one of its versions. It needs no cluster. */
-public final class Backup {
-  /** Where a block is, and the rank in its shard of its first string. */
-  private record Placed(String part, long offset, BackupManifest.Block block, long rank) {}
+public final class Backup implements AutoCloseable {
+  private static final long SPOOLED_IN_MEMORY = 8 << 20;
 
   final DictionarySpec spec;
   final RuleRecord rules;
-  final List<VersionRecord> versions;
-  final Head head;
 
-  /** How many versions after the head erased strings. Only tombstones stand for those. */
-  final long laterErasures;
+  private final BackupIndex index;
+  private final long wanted;
+  private final Spool spool;
+  private final BlockMap blocks;
 
-  private final long earlierReleasesErasures;
-  private final BackupFolder folder;
-  private final List<ShardSegments> shards;
-  private final List<NavigableMap<Long, Placed>> blocks;
+  /** What reads each page of versions again, by its last version. */
+  private final NavigableMap<Long, Supplier<List<VersionRecord>>> pages = new TreeMap<>();
 
-  private Backup(BackupFolder folder, List<BackupManifest> runs, OptionalLong wanted) {
-    this.folder = folder;
-    this.spec = runs.getLast().spec().toSpec();
-    this.rules = runs.getLast().rules();
-    long newest = runs.getLast().head().version();
-    long version = wanted.orElse(newest);
-    if (version < 0 || version > newest) {
+  private Head head;
+  private Head reached;
+  private long laterErasures;
+  private long earlierReleasesErasures;
+
+  private Backup(BackupIndex index, OptionalLong version, Spool spool) {
+    this.index = index;
+    this.spool = spool;
+    this.spec = index.last.spec().toSpec();
+    this.rules = index.last.rules();
+    this.blocks = new BlockMap(spec.shards(), spool);
+    this.head = spec.emptyHead();
+    this.reached = head;
+    long newest = index.last.head().version();
+    this.wanted = version.orElse(newest);
+    if (wanted < 0 || wanted > newest) {
       throw new PermacodeException(
           Kind.NOT_FOUND,
-          "The backup has no version %d; its newest is %d.".formatted(version, newest));
+          "The backup has no version %d; its newest is %d.".formatted(wanted, newest));
     }
-    List<VersionRecord> all = runs.stream().flatMap(folder::versionsOf).toList();
-    if (!headAfter(all).equals(runs.getLast().head().toHead())) {
-      throw folder.damaged("some of its versions have gone");
-    }
-    this.versions = all.subList(0, (int) version);
-    this.head = headAfter(versions);
-    this.laterErasures = all.stream().skip(version).filter(it -> it.erased().isPresent()).count();
-    this.earlierReleasesErasures =
-        all.stream().flatMap(it -> it.erased().stream()).filter(it -> it.list() == 0).count();
-    this.shards = ShardSegments.byShard(spec, versions);
-    this.blocks =
-        Stream.<NavigableMap<Long, Placed>>generate(TreeMap::new).limit(spec.shards()).toList();
-    runs.forEach(run -> run.parts().forEach(this::place));
   }
 
-  /** Reads its manifests. With no version, it takes the newest. */
+  /** Reads its lists. With no version, it takes the newest. */
   public static Backup open(Location from, OptionalLong version) {
+    return open(from, version, ClientOptions.defaults().spillFolder());
+  }
+
+  /** The same. Long lists spill to the folder, in files that have no name. */
+  public static Backup open(Location from, OptionalLong version, Path spillFolder) {
     BackupFolder folder = new BackupFolder(from);
     if (folder.lastRun() == 0) {
       throw new PermacodeException(Kind.NOT_FOUND, from + " has no finished backup.");
     }
-    List<BackupManifest> runs = new ArrayList<>();
-    for (int run = folder.lastRun(); runs.isEmpty() || run >= runs.getFirst().firstRun(); run--) {
-      runs.add(folder.manifest(run));
+    Spool spool =
+        new Spool(new SystemScheduler(), new LocalDisk(spillFolder), new Budget(SPOOLED_IN_MEMORY));
+    try {
+      return new Backup(new BackupIndex(folder), version, spool).readLists();
+    } catch (RuntimeException e) {
+      spool.close();
+      throw e;
     }
-    return new Backup(folder, runs.reversed(), version);
   }
 
-  private Head headAfter(List<VersionRecord> records) {
-    Head reached = spec.emptyHead();
-    for (VersionRecord record : records) {
-      if (!record.parent().toHead().equals(reached) || !record.fits(spec)) {
-        throw folder.damaged(
-            "what follows version " + reached.version() + " is from another backup");
-      }
-      reached = record.version().head();
+  private Backup readLists() {
+    index.runs().forEach(this::readRun);
+    if (!reached.equals(index.last.head().toHead())) {
+      throw index.folder.damaged("some of its versions have gone");
     }
-    return reached;
+    return this;
   }
 
-  private void place(BackupManifest.Part part) {
-    long offset = 0;
-    for (BackupManifest.Block block : part.blocks()) {
-      NavigableMap<Long, Placed> shard = blocks.get(block.shard());
-      long rank =
-          shard.isEmpty() ? 0 : shard.lastKey() + shard.lastEntry().getValue().block().count();
-      shard.put(rank, new Placed(part.name(), offset, block, rank));
-      offset += block.length();
+  private void readRun(int run) {
+    BackupManifest manifest = index.manifest(run);
+    for (String file : manifest.versionFiles()) {
+      addPage(index.folder.versionsIn(file), () -> index.folder.versionsIn(file));
+    }
+    addPage(manifest.versions(), () -> index.manifest(run).versions());
+    index.forEachPartOf(manifest, blocks::add);
+  }
+
+  private void addPage(List<VersionRecord> versions, Supplier<List<VersionRecord>> again) {
+    versions.forEach(this::add);
+    pages.putIfAbsent(reached.version(), again);
+  }
+
+  private void add(VersionRecord record) {
+    if (!record.parent().toHead().equals(reached) || !record.fits(spec)) {
+      throw index.folder.damaged(
+          "what follows version " + reached.version() + " is from another backup");
+    }
+    reached = record.version().head();
+    if (reached.version() <= wanted) {
+      head = reached;
+      blocks.add(record);
+    } else if (record.erased().isPresent()) {
+      laterErasures++;
+    }
+    if (record.erased().filter(it -> it.list() == 0).isPresent()) {
+      earlierReleasesErasures++;
     }
   }
 
@@ -107,7 +129,16 @@ public final class Backup {
   }
 
   public Location location() {
-    return folder.location();
+    return index.folder.location();
+  }
+
+  public Head head() {
+    return head;
+  }
+
+  /** How many versions after the head erased strings. Only tombstones stand for those. */
+  long laterErasures() {
+    return laterErasures;
   }
 
   /** How many of its erasures are by releases that wrote no lists. */
@@ -116,28 +147,31 @@ public final class Backup {
   }
 
   long strings() {
-    return shards.stream().mapToLong(ShardSegments::count).sum();
+    return blocks.strings();
   }
 
-  private byte[] read(Placed placed) {
-    return folder.block(placed.part(), placed.offset(), placed.block());
+  /** The records of some of the next versions, up to the head at most. */
+  List<VersionRecord> versionsAfter(long version) {
+    if (version >= head.version()) {
+      return List.of();
+    }
+    return pages.tailMap(version, false).firstEntry().getValue().get().stream()
+        .filter(it -> it.parent().version() >= version && it.parent().version() < head.version())
+        .toList();
+  }
+
+  private byte[] read(BlockMap.Placed placed) {
+    return index.folder.block(placed.part(), placed.offset(), placed.block());
   }
 
   /** Every block, decrypted, for a search for erased bytes. */
   public Stream<byte[]> plainBlocks() {
-    return blocks.stream().flatMap(shard -> shard.values().stream()).map(this::read);
+    return IntStream.range(0, spec.shards()).boxed().flatMap(blocks::blocksOf).map(this::read);
   }
 
   /** The block that has this code's string. */
   Carrier.Delivery find(int shard, long code) {
-    long rank = shards.get(shard).rankOf(code);
-    Placed placed =
-        Optional.ofNullable(blocks.get(shard).floorEntry(rank))
-            .map(Map.Entry::getValue)
-            .filter(it -> rank < it.rank() + it.block().count())
-            .orElseThrow(() -> wrongStringsIn(shard));
-    return new Carrier.Delivery(
-        code, (int) (rank - placed.rank()), placed.part(), placed.offset(), placed.block());
+    return blocks.find(shard, code).orElseThrow(() -> wrongStringsIn(shard));
   }
 
   /** Reads every string, and holds it and its code against the versions' digests. */
@@ -150,13 +184,13 @@ public final class Backup {
         spec.shards(),
         2 * scheduler.parallelism(),
         shard -> {
-          ShardCheck check = new ShardCheck(spec, shard, 0, shards.get(shard).all());
-          for (Iterator<Placed> rest = blocks.get(shard).values().iterator();
+          ShardCheck check = new ShardCheck(spec, shard, 0, blocks.segmentsOf(shard));
+          for (Iterator<BlockMap.Placed> rest = blocks.blocksOf(shard).iterator();
               !check.isComplete(); ) {
             if (!rest.hasNext()) {
               throw wrongStringsIn(shard);
             }
-            Placed placed = rest.next();
+            BlockMap.Placed placed = rest.next();
             byte[] block = read(placed);
             if (PackedBlock.countOf(block) != placed.block().count() || !check.add(block)) {
               throw wrongStringsIn(shard);
@@ -169,6 +203,12 @@ public final class Backup {
   }
 
   private PermacodeException wrongStringsIn(int shard) {
-    return folder.damaged("the strings of shard " + shard + " are not those that were committed");
+    return index.folder.damaged(
+        "the strings of shard " + shard + " are not those that were committed");
+  }
+
+  @Override
+  public void close() {
+    spool.close();
   }
 }

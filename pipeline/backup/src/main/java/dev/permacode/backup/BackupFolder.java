@@ -4,6 +4,7 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.Frame;
@@ -18,34 +19,29 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings and
- * N-RANDOM.versions, as many as it needs, and then N.manifest.
+ * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings, N-RANDOM.parts
+ * and N-RANDOM.versions, as many as it needs, and then N.manifest. An instance lists the folder
+ * once, when it first needs to.
  */
 final class BackupFolder {
   private static final String LABEL = "permacode-backup";
   private static final String MANIFEST = ".manifest";
   private static final String PART = ".strings";
   private static final String VERSIONS = ".versions";
-  private static final int PAGE_BYTES = 8 << 20;
+  private static final String PARTS = ".parts";
   private static final int MOST_BLOCK_BYTES = 16 << 20;
   private static final Pattern OWN_FILE =
-      Pattern.compile("([0-9]{8})(\\.manifest|-[0-9a-f]{16}\\.(strings|versions))");
+      Pattern.compile("([0-9]{8})(\\.manifest|-[0-9a-f]{16}\\.(strings|versions|parts))");
 
   /** They hold every value, and the seed. */
   private static final Audience READERS = Audience.OWNER;
@@ -55,11 +51,10 @@ final class BackupFolder {
   }
 
   private final Location folder;
-  private final Set<String> names;
+  private @Nullable Set<String> names;
 
   BackupFolder(Location folder) {
     this.folder = folder;
-    this.names = access(folder::names);
   }
 
   private <T> T access(Access<T> work) {
@@ -79,57 +74,49 @@ final class BackupFolder {
 
   /** 0 if no run has finished. */
   int lastRun() {
-    return names.stream()
+    return names().stream()
         .filter(name -> name.endsWith(MANIFEST))
         .mapToInt(BackupFolder::runOf)
         .max()
         .orElse(0);
   }
 
-  private static int runOf(String name) {
+  /** 0 for a file that no run has written. */
+  static int runOf(String name) {
     Matcher own = OWN_FILE.matcher(name);
     return own.matches() ? Integer.parseInt(own.group(1)) : 0;
   }
 
   /** Whether a manifest may name it. */
-  private static boolean isPart(String name) {
-    return name.endsWith(PART) || name.endsWith(VERSIONS);
+  static boolean isListable(String name) {
+    return runOf(name) > 0 && !name.endsWith(MANIFEST);
   }
 
-  /** The sum of the parts' random numbers. */
-  static long digestOf(Collection<String> parts) {
-    return parts.stream()
-        .mapToLong(
-            name -> HexFormat.fromHexDigitsToLong(name, name.indexOf('-') + 1, name.indexOf('.')))
-        .sum();
+  Set<String> names() {
+    if (names == null) {
+      names = access(folder::names);
+    }
+    return names;
+  }
+
+  BackupFolder listedAfresh() {
+    return new BackupFolder(folder);
+  }
+
+  boolean hasManifest(int run) {
+    return names().contains(nameOf(run, MANIFEST));
+  }
+
+  /** What the file adds to a manifest's digest of names: its random number. */
+  static long digestOf(String name) {
+    return HexFormat.fromHexDigitsToLong(name, name.indexOf('-') + 1, name.indexOf('.'));
   }
 
   /** Such a run's files would never be deleted, whatever is erased. */
   void requireNoRunAbove(int next) {
-    if (names.stream().anyMatch(name -> runOf(name) > next)) {
+    if (names().stream().anyMatch(name -> runOf(name) > next)) {
       throw damaged("its last manifest has gone. Use another folder, and delete this one");
     }
-  }
-
-  /** Reads the earlier manifests only if the parts are not those that the last one sums up. */
-  void requireAllFiles(int run, BackupManifest last) {
-    Set<String> parts =
-        names.stream()
-            .filter(name -> isPart(name) && runOf(name) >= last.firstRun() && runOf(name) <= run)
-            .collect(Collectors.toCollection(TreeSet::new));
-    boolean isWhole =
-        IntStream.rangeClosed(last.firstRun(), run)
-            .allMatch(it -> names.contains(nameOf(it, MANIFEST)));
-    if (isWhole && digestOf(parts) == last.partsDigest()) {
-      return;
-    }
-    for (int each = last.firstRun(); isWhole && each <= run; each++) {
-      isWhole = manifest(each).files().stream().allMatch(parts::remove);
-    }
-    if (!isWhole) {
-      throw damaged("some of its files have gone. Use another folder");
-    }
-    parts.forEach(this::delete);
   }
 
   private static String nameOf(int run, String ending) {
@@ -140,11 +127,13 @@ final class BackupFolder {
     return read(BackupManifest.class, nameOf(run, MANIFEST));
   }
 
-  Stream<VersionRecord> versionsOf(BackupManifest run) {
-    return Stream.concat(
-        run.versionFiles().stream()
-            .flatMap(name -> read(BackupManifest.Page.class, name).versions().stream()),
-        run.versions().stream());
+  List<VersionRecord> versionsIn(String file) {
+    return read(BackupManifest.Page.class, file).versions();
+  }
+
+  List<BackupManifest.Part> partsIn(BackupManifest.PartsFile file) {
+    byte[] frame = BlockKeys.apply(file.key(), bytesOf(file.name()));
+    return Frame.decode(BackupManifest.PartsPage.class, frame, own(file.name()).toString()).parts();
   }
 
   private <T> T read(Class<T> type, String name) {
@@ -201,9 +190,9 @@ final class BackupFolder {
 
   /** Makes an empty folder a backup's. */
   void claim() {
-    if (names.contains(LABEL)) {
+    if (names().contains(LABEL)) {
       return;
-    } else if (names.stream()
+    } else if (names().stream()
         .anyMatch(
             name -> runOf(name) == 0 && !name.startsWith(".") && !name.equals("lost+found"))) {
       throw PermacodeException.invalid(
@@ -216,11 +205,11 @@ final class BackupFolder {
    * Other processes may have written the parts. Their keys may follow only if any run that
    * overtakes this one will find them, and delete them.
    */
-  void requireWritten(int run, List<BackupManifest.Part> parts) {
-    BackupFolder now = new BackupFolder(folder);
-    if (now.lastRun() >= run && !parts.isEmpty()) {
+  void requireWritten(int run, List<String> files) {
+    BackupFolder now = listedAfresh();
+    if (now.lastRun() >= run && !files.isEmpty()) {
       throw overtaken();
-    } else if (!parts.stream().allMatch(part -> now.names.contains(part.name()))) {
+    } else if (!now.names().containsAll(files)) {
       throw PermacodeException.unavailable(
           folder
               + " lacks files that were just written. Any workers must see the same folder as the command, and no other backup may write to it.");
@@ -263,19 +252,17 @@ final class BackupFolder {
             .formatted(folder.resolve(name)));
   }
 
-  /** Moves a manifest's versions to files of their own, if they fill more than one. */
-  BackupManifest pageVersions(int run, BackupManifest whole, LongSupplier random) {
-    List<List<VersionRecord>> pages =
-        ListPieces.of(whole.versions(), VersionRecord::weight, PAGE_BYTES);
-    if (pages.size() <= 1) {
-      return whole;
-    }
-    List<String> files = new ArrayList<>();
-    for (List<VersionRecord> page : pages) {
-      byte[] frame = frameOf(BackupManifest.Page.class, new BackupManifest.Page(page));
-      files.add(add(run, random.getAsLong(), VERSIONS, frame));
-    }
-    return whole.withVersionsIn(files, digestOf(files));
+  /** Returns the file's name. */
+  String addVersions(int run, Scheduler random, List<VersionRecord> versions) {
+    byte[] frame = frameOf(BackupManifest.Page.class, new BackupManifest.Page(versions));
+    return add(run, random.randomLong(), VERSIONS, frame);
+  }
+
+  BackupManifest.PartsFile addParts(int run, Scheduler random, List<BackupManifest.Part> parts) {
+    String key = BlockKeys.next(random);
+    byte[] frame = frameOf(BackupManifest.PartsPage.class, new BackupManifest.PartsPage(parts));
+    return new BackupManifest.PartsFile(
+        add(run, random.randomLong(), PARTS, BlockKeys.apply(key, frame)), key);
   }
 
   private static <T> byte[] frameOf(Class<T> type, T record) {
@@ -290,7 +277,7 @@ final class BackupFolder {
     }
   }
 
-  private PermacodeException overtaken() {
+  PermacodeException overtaken() {
     return new PermacodeException(
         Kind.EXISTS, "Another backup to " + folder + " has just finished. Run this again.");
   }
@@ -300,8 +287,7 @@ final class BackupFolder {
    * replaces the runs before it frees their numbers, so having a manifest is not enough.
    */
   void requireKept(int run) {
-    BackupFolder now = new BackupFolder(folder);
-    BackupManifest last = manifest(Math.max(run, now.lastRun()));
+    BackupManifest last = manifest(Math.max(run, listedAfresh().lastRun()));
     if (run < last.firstRun()) {
       throw overtaken();
     }
@@ -321,7 +307,7 @@ final class BackupFolder {
     return folder;
   }
 
-  private void sync() {
+  void sync() {
     access(
         () -> {
           folder.flush();
@@ -329,44 +315,7 @@ final class BackupFolder {
         });
   }
 
-  /**
-   * Deletes what a run leaves that can never be part of the backup. Until some manifest has the
-   * run's number or a later one that is nothing, since the run's own may still be on its way.
-   */
-  void tidyAfter(int run) {
-    BackupFolder now = new BackupFolder(folder);
-    int lastRun = now.lastRun();
-    if (lastRun < run) {
-      return;
-    }
-    BackupManifest last = manifest(lastRun);
-    if (run < lastRun && run >= last.firstRun()) {
-      now.deleteLeftovers(run, manifest(run));
-    } else {
-      now.deleteLeftovers(lastRun, last);
-    }
-  }
-
-  /** Deletes the runs that it has replaced, and what other tries at it have left. */
-  void deleteLeftovers(int run, BackupManifest finished) {
-    Set<String> kept = Set.copyOf(finished.files());
-    List<String> leftovers =
-        names.stream()
-            .filter(
-                name ->
-                    (runOf(name) == run && isPart(name) && !kept.contains(name))
-                        || (runOf(name) > 0 && runOf(name) < finished.firstRun())
-                        // A run that was killed may have left an erased value in it.
-                        || name.startsWith(LocalFile.TEMPORARY))
-            .toList();
-    if (!leftovers.isEmpty()) {
-      // The manifest's writer may not have lived to make its name durable.
-      sync();
-      leftovers.forEach(this::delete);
-    }
-  }
-
-  private void delete(String name) {
+  void delete(String name) {
     access(
         () -> {
           folder.resolve(name).delete();

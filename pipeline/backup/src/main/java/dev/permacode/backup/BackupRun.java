@@ -10,45 +10,42 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
-import dev.permacode.core.values.Spellings;
 import dev.permacode.records.BackupManifest;
-import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.Frame;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.StoredSpec;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.store.Location;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds to a backup the versions that it lacks, from one replica of each shard, while loads go on.
  */
 public final class BackupRun {
 
-  private record Records(RuleRecord rules, List<VersionRecord> versions) {
-    boolean hasOtherRules(BackupManifest last) {
-      return !Arrays.equals(rules.frame(), last.rules().frame());
-    }
-  }
-
   private final ClientContext context;
   private final ShardMap shardMap;
   private final DictionarySpec spec;
   private final BackupFolder folder;
   private final int run;
-  private final Carrier.Maker carrier;
-  private long strings;
-  private long bytes;
+  private final Carrier.Maker carrierMaker;
+  private final BackupSizes sizes;
 
-  private BackupRun(ShardMap shardMap, BackupFolder folder, Carrier.Maker carrier) {
-    this.carrier = carrier;
+  /** The last of the new versions that erased strings. */
+  private @Nullable Head erasure;
+
+  private long strings;
+
+  private BackupRun(
+      ShardMap shardMap, BackupFolder folder, Carrier.Maker carrierMaker, BackupSizes sizes) {
+    this.sizes = sizes;
+    this.carrierMaker = carrierMaker;
     this.context = shardMap.context;
     this.shardMap = shardMap;
     this.spec = shardMap.spec;
@@ -58,17 +55,26 @@ public final class BackupRun {
 
   /** Backs up the latest version. After a failure the folder holds the backup that it had. */
   public static Summary backUp(Permacode cluster, String dictionary, Location to, Watcher watcher) {
-    return backUp(cluster, dictionary, to, LocalCarrier.of(to), watcher);
+    return backUp(cluster, dictionary, to, BackupSizes.DEFAULT, watcher);
+  }
+
+  public static Summary backUp(
+      Permacode cluster, String dictionary, Location to, BackupSizes sizes, Watcher watcher) {
+    return start(cluster, dictionary, to, LocalCarrier.of(to, sizes), sizes).run(watcher);
   }
 
   public static Summary backUp(
       Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, Watcher watcher) {
+    return start(cluster, dictionary, to, carrier, BackupSizes.DEFAULT).run(watcher);
+  }
+
+  private static BackupRun start(
+      Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, BackupSizes sizes) {
     // It fails if this client has seen versions that the cluster has lost.
     var _ = cluster.dictionary(dictionary).latest();
     ClientContext context = cluster.context();
     Topology topology = context.ask(new CatalogRequest.Describe(dictionary, Long.MAX_VALUE));
-    return new BackupRun(new ShardMap(context, topology), new BackupFolder(to), carrier)
-        .run(watcher);
+    return new BackupRun(new ShardMap(context, topology), new BackupFolder(to), carrier, sizes);
   }
 
   private Summary run(Watcher watcher) {
@@ -76,63 +82,37 @@ public final class BackupRun {
         context.ask(new CatalogRequest.Latest(spec.id(), false, 0, spec.name())).lineage();
     Head head = history.head();
     folder.requireNoRunAbove(run);
-    Optional<BackupManifest> last =
-        run == 1 ? Optional.empty() : Optional.of(folder.manifest(run - 1));
-    last.ifPresent(it -> requireExtensible(it, history));
-    last.ifPresent(it -> folder.requireAllFiles(run - 1, it));
-    last.ifPresent(it -> folder.deleteLeftovers(run - 1, it));
-
-    Records news = recordsAfter(last.map(it -> it.head().version()).orElse(0L), head);
-    int runWithHead = run;
-    if (last.isPresent()
-        && (news.versions().stream().anyMatch(it -> it.erased().isPresent())
-            || mayQuoteErasedValues(last.get()))) {
-      // A few thousand erased values are in nearly every file.
-      write(Optional.empty(), recordsAfter(0, head), head, watcher);
-    } else if (last.isEmpty() || !news.versions().isEmpty() || news.hasOtherRules(last.get())) {
-      write(last, news, head, watcher);
-    } else {
-      runWithHead = run - 1;
+    Optional<BackupIndex> earlier = Optional.of(folder).filter(_ -> run > 1).map(BackupIndex::new);
+    earlier.ifPresent(it -> requireExtensible(it.last, history));
+    if (!earlier.stream().allMatch(BackupIndex::sweep)) {
+      throw folder.overtaken();
     }
-    folder.requireKept(runWithHead);
+
+    RuleRecord rules =
+        Frame.decode(RuleRecord.class, recordsAfter(head.version(), head).rules(), "A rule");
+    boolean isUpToDate = earlier.filter(it -> isUpToDate(it, head, rules)).isPresent();
+    long bytes = isUpToDate ? 0 : write(earlier, head, rules, watcher);
+    folder.requireKept(isUpToDate ? run - 1 : run);
     context.ask(new CatalogRequest.NoteBackup(spec.id()));
     return Summary.of(spec, head, strings, bytes);
   }
 
-  /** Format 4 left prefixes and domains in its manifests. */
-  private boolean mayQuoteErasedValues(BackupManifest last) {
-    if (!mayBeOfFormatFour(last)) {
-      return false;
+  private static boolean isUpToDate(BackupIndex backup, Head head, RuleRecord rules) {
+    return backup.last.head().version() == head.version()
+        && Arrays.equals(rules.frame(), backup.last.rules().frame())
+        && !FormatFourBackups.mayQuoteErasedValues(backup);
+  }
+
+  private Reply.Records recordsAfter(long version, Head head) {
+    return context.ask(new CatalogRequest.ReadRecords(spec.id(), version + 1, head));
+  }
+
+  private void forEachVersionAfter(long version, Head head, Consumer<VersionRecord> each) {
+    for (long reached = version; reached < head.version(); ) {
+      List<byte[]> page = recordsAfter(reached, head).versions();
+      page.forEach(frame -> each.accept(Frame.decode(VersionRecord.class, frame, "A version")));
+      reached += page.size();
     }
-    BackupManifest first = folder.manifest(last.firstRun());
-    return mayBeOfFormatFour(first)
-        && folder.versionsOf(first).anyMatch(it -> it.erased().isPresent());
-  }
-
-  /** Its blocks have no keys, unless the cluster was upgraded while it ran. */
-  private static boolean mayBeOfFormatFour(BackupManifest run) {
-    return !hasKeys(run)
-        || !Arrays.equals(
-            run.rules().frame(), run.rules().withSpellings(Spellings::sealed).frame());
-  }
-
-  private static boolean hasKeys(BackupManifest run) {
-    return run.parts().stream()
-        .flatMap(it -> it.blocks().stream())
-        .anyMatch(it -> !it.key().isEmpty());
-  }
-
-  private Records recordsAfter(long version, Head head) {
-    List<VersionRecord> versions = new ArrayList<>();
-    Reply.Records page;
-    do {
-      page =
-          context.ask(
-              new CatalogRequest.ReadRecords(spec.id(), version + versions.size() + 1, head));
-      page.versions()
-          .forEach(it -> versions.add(Frame.decode(VersionRecord.class, it, "A version")));
-    } while (version + versions.size() < head.version());
-    return new Records(Frame.decode(RuleRecord.class, page.rules(), "A rule"), versions);
   }
 
   private void requireExtensible(BackupManifest last, Lineage history) {
@@ -147,73 +127,73 @@ public final class BackupRun {
     }
   }
 
-  private void write(Optional<BackupManifest> last, Records records, Head head, Watcher watcher) {
+  /** Returns the bytes of the strings that it wrote. */
+  private long write(Optional<BackupIndex> earlier, Head head, RuleRecord rules, Watcher watcher) {
     folder.claim();
+    long bytes;
     // A run that stalled may have written values that were erased meanwhile.
     try {
-      writeFiles(last, records, head, watcher);
+      bytes = writeFiles(earlier, head, rules, watcher);
     } catch (RuntimeException failure) {
       try {
-        folder.tidyAfter(run);
+        tidy();
       } catch (PermacodeException alsoFailed) {
         failure.addSuppressed(alsoFailed);
       }
       throw failure;
     }
-    folder.tidyAfter(run);
+    tidy();
+    return bytes;
   }
 
-  private void writeFiles(
-      Optional<BackupManifest> last, Records records, Head head, Watcher watcher) {
-    List<VersionRecord> versions = records.versions();
-    long[] digests = last.map(BackupManifest::shardDigests).orElse(new long[spec.shards()]);
-    List<Carrier.Addition> additions = additionsOf(versions, digests);
-    strings = additions.stream().mapToLong(Carrier.Addition::strings).sum();
+  /** Until some manifest has this run's number or a later one, its own may still be on its way. */
+  private void tidy() {
+    BackupFolder now;
+    do {
+      now = folder.listedAfresh();
+    } while (now.lastRun() >= run && !new BackupIndex(now).sweep());
+  }
+
+  /**
+   * The new records are read twice, since the first strings must already lack the last erasure's.
+   */
+  private long writeFiles(
+      Optional<BackupIndex> earlier, Head head, RuleRecord rules, Watcher watcher) {
+    Optional<BackupManifest> last = earlier.map(it -> it.last);
+    Head before = last.map(it -> it.head().toHead()).orElse(spec.emptyHead());
+    NewlyErased.Later erased = new NewlyErased.Later(spec.shards(), before.size());
+    forEachVersionAfter(before.version(), head, version -> survey(version, erased));
     AtomicLong copied = new AtomicLong();
     watcher.watch(copied::get, strings);
-    List<BackupManifest.Part> parts = carrier.of(shardMap).copy(run, additions, copied::addAndGet);
-    bytes =
-        parts.stream()
-            .flatMap(it -> it.blocks().stream())
-            .mapToLong(BackupManifest.Block::length)
-            .sum();
-    folder.requireWritten(run, parts);
-    long partsDigest =
-        last.map(BackupManifest::partsDigest).orElse(0L)
-            + BackupFolder.digestOf(parts.stream().map(BackupManifest.Part::name).toList());
-    BackupManifest manifest =
-        new BackupManifest(
-            StoredSpec.of(spec),
-            records.rules(),
-            StoredHead.of(head),
-            versions,
+
+    Carrier carrier = carrierMaker.of(shardMap);
+    ManifestDraft draft = new ManifestDraft(folder, run, last, sizes, context.scheduler());
+    earlier
+        .filter(it -> erasure != null || FormatFourBackups.mayQuoteErasedValues(it))
+        .ifPresent(it -> Inheritance.pass(it, erased.finish(), carrier, draft));
+
+    long[] digests = last.map(it -> it.shardDigests().clone()).orElse(new long[spec.shards()]);
+    Additions additions =
+        new Additions(
             digests,
-            parts,
-            partsDigest,
-            last.map(BackupManifest::firstRun).orElse(run));
-    folder.addManifest(run, folder.pageVersions(run, manifest, context.scheduler()::randomLong));
+            erasure,
+            sizes.segmentsAtOnce(),
+            some -> carrier.copy(run, some, copied::addAndGet).forEach(draft::addNew));
+    forEachVersionAfter(
+        before.version(),
+        head,
+        version -> {
+          draft.versions.add(version);
+          additions.add(version);
+        });
+    additions.handOver();
+    draft.publish(StoredSpec.of(spec), rules, StoredHead.of(head), digests);
+    return draft.bytes();
   }
 
-  /** Takes each shard's digest from its parent's to its own. */
-  private List<Carrier.Addition> additionsOf(List<VersionRecord> versions, long[] digests) {
-    List<LongStream.Builder> erased =
-        Stream.generate(LongStream::builder).limit(spec.shards()).toList();
-    for (ErasedPlaces places : versions.stream().flatMap(it -> it.erased().stream()).toList()) {
-      for (int i = 0; i < places.shards().length; i++) {
-        erased.get(places.shards()[i]).add(places.positions()[i]);
-      }
-    }
-    List<ShardSegments> shards = ShardSegments.byShard(spec, versions);
-    List<Carrier.Addition> additions = new ArrayList<>();
-    for (int shard = 0; shard < shards.size(); shard++) {
-      List<Carrier.Segment> segments = shards.get(shard).all();
-      if (!segments.isEmpty()) {
-        additions.add(
-            new Carrier.Addition(
-                shard, digests[shard], segments, erased.get(shard).build().distinct().toArray()));
-        digests[shard] = segments.getLast().shardDigest();
-      }
-    }
-    return additions;
+  private void survey(VersionRecord version, NewlyErased.Later erased) {
+    strings += version.version().added();
+    version.erased().ifPresent(erased::add);
+    erasure = version.erased().isPresent() ? version.version().head() : erasure;
   }
 }

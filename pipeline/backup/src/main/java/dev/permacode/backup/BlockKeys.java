@@ -8,7 +8,7 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Each block is encrypted under a key of its own, which only its manifest has. So a part that
+ * Each block is encrypted under a key of its own, which only its manifest leads to. So a part that
  * arrives after its run was overtaken, with values that have since been erased, can't be read.
  */
 final class BlockKeys {

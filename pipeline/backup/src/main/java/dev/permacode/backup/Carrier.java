@@ -1,11 +1,13 @@
 package dev.permacode.backup;
 
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.records.BackupManifest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves strings between one dictionary's nodes and its backup. A run decides what is moved, and
@@ -18,14 +20,25 @@ public interface Carrier {
     Carrier of(ShardMap dictionary);
   }
 
-  /** The segments of a shard that a run adds, and which of their positions are erased. */
-  record Addition(int shard, long parentDigest, List<Segment> segments, long[] erased) {
+  /**
+   * Consecutive segments of a shard that a run adds.
+   *
+   * @param erasure the last version of the run that erased strings, if any did
+   */
+  record Addition(int shard, long parentDigest, List<Segment> segments, @Nullable Head erasure) {
     public long strings() {
       return segments.stream().mapToLong(Segment::count).sum();
     }
   }
 
   record Segment(long firstCode, int count, long shardDigest) {}
+
+  /** A part, and the rising numbers in it of the strings that are to become tombstones. */
+  record Rewrite(BackupManifest.Part part, int[] rows) {
+    boolean isNeeded() {
+      return rows.length > 0;
+    }
+  }
 
   /** A block of the backup. The string with this code comes after {@code skip} others. */
   record Delivery(long code, int skip, String part, long offset, BackupManifest.Block block) {}
@@ -36,6 +49,9 @@ public interface Carrier {
    * @param copied hears of each further number of strings
    */
   List<BackupManifest.Part> copy(int run, List<Addition> additions, LongConsumer copied);
+
+  /** Writes a new file of a run for each part, and returns them in the same order. */
+  List<BackupManifest.Part> rewrite(int run, List<Rewrite> parts);
 
   /**
    * Gives a node that is being restored a block, if there is one, and asks what it wants next.

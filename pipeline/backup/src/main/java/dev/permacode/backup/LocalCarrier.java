@@ -11,7 +11,6 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.records.BackupManifest;
-import dev.permacode.storage.Erased;
 import dev.permacode.store.Location;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -31,10 +30,18 @@ import java.util.stream.Stream;
 
 /** Moves the strings through this process. */
 public final class LocalCarrier implements Carrier {
-  private static final int PART_BYTES = 14 << 20;
-  private static final int SMALL_PART_BYTES = 1 << 20;
-  private static final int BYTES_PER_THREAD = 3 * PART_BYTES;
+
+  /**
+   * The threads put their last parts together if those are less than one in so many of a full one.
+   */
+  private static final int SMALL_PART = 12;
+
+  private static final long PARTS_PER_THREAD = 4;
   private static final int MOST_THREADS = 64;
+
+  /** Enough small segments to be worth a request. */
+  private static final int MOST_RANGES = 4096;
+
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -42,11 +49,13 @@ public final class LocalCarrier implements Carrier {
   private final ShardMap shardMap;
   private final DictionarySpec spec;
   private final BackupFolder folder;
+  private final int partBytes;
 
   /** They are asked last, so that a dead one doesn't cost each block a timeout. */
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
 
-  private LocalCarrier(ShardMap shardMap, Location backup) {
+  private LocalCarrier(ShardMap shardMap, Location backup, BackupSizes sizes) {
+    this.partBytes = sizes.partBytes();
     this.context = shardMap.context;
     this.shardMap = shardMap;
     this.spec = shardMap.spec;
@@ -54,18 +63,25 @@ public final class LocalCarrier implements Carrier {
   }
 
   public static Maker of(Location backup) {
-    return dictionary -> new LocalCarrier(dictionary, backup);
+    return of(backup, BackupSizes.DEFAULT);
+  }
+
+  static Maker of(Location backup, BackupSizes sizes) {
+    return dictionary -> new LocalCarrier(dictionary, backup, sizes);
+  }
+
+  private int threads() {
+    return Math.clamp(
+        Math.min(
+            2L * context.scheduler().parallelism(),
+            context.options().memoryBytes() / (PARTS_PER_THREAD * partBytes)),
+        1,
+        MOST_THREADS);
   }
 
   @Override
   public List<BackupManifest.Part> copy(int run, List<Addition> additions, LongConsumer copied) {
-    int threads =
-        Math.clamp(
-            Math.min(
-                2L * context.scheduler().parallelism(),
-                context.options().memoryBytes() / BYTES_PER_THREAD),
-            1,
-            MOST_THREADS);
+    int threads = threads();
     Queue<Addition> left = new ConcurrentLinkedQueue<>(additions);
     List<PartWriter> writers =
         Stream.generate(() -> new PartWriter(run, copied)).limit(threads).toList();
@@ -79,7 +95,7 @@ public final class LocalCarrier implements Carrier {
                 for (Addition next; (next = left.poll()) != null; ) {
                   copy(next, writers.get(i));
                 }
-                writers.get(i).finishPartOver(SMALL_PART_BYTES);
+                writers.get(i).finishPartOver(partBytes / SMALL_PART);
               } finally {
                 left.clear();
               }
@@ -94,22 +110,38 @@ public final class LocalCarrier implements Carrier {
 
   private void copy(Addition addition, PartWriter writer) {
     int shard = addition.shard();
-    int[] shards = new int[addition.erased().length];
-    Arrays.fill(shards, shard);
-    Erased erased = Erased.NONE.plus(shards, addition.erased());
-    ShardCheck check = new ShardCheck(spec, shard, addition.parentDigest(), addition.segments());
+    ShardCheck check =
+        new ShardCheck(spec, shard, addition.parentDigest(), addition.segments().iterator());
     while (!check.isComplete()) {
-      byte[] block = fetch(check.requestForRest(), erased);
+      byte[] block = fetch(requestForRest(addition, check));
       if (!check.add(block)) {
         throw PermacodeException.damaged(
             "A copy of shard %d does not match the catalog's digest. Run 'permacode verify %s', and then this again."
                 .formatted(shard, spec.name()));
       }
       writer.add(shard, block);
+      writer.finishPartOver(partBytes);
     }
   }
 
-  private byte[] fetch(NodeRequest.Salvage request, Erased erased) {
+  private NodeRequest.Salvage requestForRest(Addition addition, ShardCheck check) {
+    List<Segment> all = addition.segments();
+    int next = (int) check.segmentsDone();
+    List<Segment> wanted = all.subList(next, Math.min(all.size(), next + MOST_RANGES));
+    long[] firstCodes = wanted.stream().mapToLong(Segment::firstCode).toArray();
+    int[] counts = wanted.stream().mapToInt(Segment::count).toArray();
+    firstCodes[0] += check.stringsOfNextSegment();
+    counts[0] -= check.stringsOfNextSegment();
+    return new NodeRequest.Salvage(
+        spec.id(),
+        addition.shard(),
+        firstCodes,
+        counts,
+        false,
+        Optional.ofNullable(addition.erasure()));
+  }
+
+  private byte[] fetch(NodeRequest.Salvage request) {
     Deadline deadline = context.newDeadline();
     String trouble = "";
     for (int round = 1; round == 1 || !deadline.passed(); round++) {
@@ -125,7 +157,7 @@ public final class LocalCarrier implements Carrier {
               Collections.min(
                   List.of(PATIENCE.multipliedBy(round), PATIENCE.plus(deadline.left())));
           byte[] block = shardMap.call(node, request).await(patience).blocks().getFirst();
-          if (PackedBlock.countOf(block) > 0 && hidesAll(erased, request, block)) {
+          if (PackedBlock.countOf(block) > 0) {
             return block;
           }
         } catch (PermacodeException e) {
@@ -152,12 +184,31 @@ public final class LocalCarrier implements Carrier {
     }
   }
 
-  /** A node may not have heard of an erasure yet. */
-  private boolean hidesAll(Erased erased, NodeRequest.Salvage request, byte[] block) {
-    BitSet due =
-        erased.among(
-            PackedBlock.countOf(block), request.shard(), request.firstCodes(), request.counts());
-    return due.isEmpty() || due.stream().allMatch(PackedBlock.unpack(block)::isErased);
+  @Override
+  public List<BackupManifest.Part> rewrite(int run, List<Rewrite> parts) {
+    BackupManifest.Part[] written = new BackupManifest.Part[parts.size()];
+    context
+        .scheduler()
+        .parallel(parts.size(), threads(), i -> written[i] = rewrite(run, parts.get(i)));
+    return List.of(written);
+  }
+
+  /** Every block gets a new key, so that nothing left opens the old file. */
+  private BackupManifest.Part rewrite(int run, Rewrite old) {
+    PartWriter writer = new PartWriter(run, _ -> {});
+    BitSet rows = new BitSet();
+    Arrays.stream(old.rows()).forEach(rows::set);
+    long offset = 0;
+    int before = 0;
+    for (BackupManifest.Block block : old.part().blocks()) {
+      byte[] plain = folder.block(old.part().name(), offset, block);
+      Tombstones.put(spec.hash(), plain, rows.get(before, before + block.count()))
+          .forEach(packed -> writer.add(block.shard(), packed));
+      offset += block.length();
+      before += block.count();
+    }
+    writer.finishPartOver(0);
+    return writer.parts.getFirst();
   }
 
   @Override
@@ -212,12 +263,12 @@ public final class LocalCarrier implements Carrier {
       index.add(entry);
       blocks.add(stored);
       bytes += stored.length;
-      finishPartOver(PART_BYTES);
     }
 
     void giveRestTo(PartWriter other) {
       for (int i = 0; i < blocks.size(); i++) {
         other.add(index.get(i), blocks.get(i));
+        other.finishPartOver(partBytes);
       }
     }
 

@@ -48,6 +48,9 @@ public final class RestoreRun {
   /** Fails if the backup can't be read. */
   private final CompletableFuture<Boolean> over;
 
+  /** The rest of the page of versions that was read last. */
+  private List<VersionRecord> unsent = List.of();
+
   private RestoreRun(
       ShardMap shardMap, Backup backup, Carrier carrier, CompletableFuture<Boolean> over) {
     this.over = over;
@@ -79,15 +82,16 @@ public final class RestoreRun {
       Watcher watcher) {
     ClientContext context = cluster.context();
     long id =
-        (context.scheduler().randomLong() & ~ERASURE_BITS) | (backup.laterErasures & ERASURE_BITS);
+        (context.scheduler().randomLong() & ~ERASURE_BITS)
+            | (backup.laterErasures() & ERASURE_BITS);
     DictionarySpec spec = backup.spec.restoredAs(id, name, replicas);
     byte[] rules = backup.rules.frame();
     Topology topology =
         context.ask(
             new CatalogRequest.BeginRestore(
-                spec, backup.head, rules, eraseAgain, backup.erasures()));
+                spec, backup.head(), rules, eraseAgain, backup.erasures()));
     ShardMap shardMap = new ShardMap(context, topology);
-    if (backup.laterErasures != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
+    if (backup.laterErasures() != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
       throw new PermacodeException(
           Kind.EXISTS,
           "'%s' is an earlier try, which may have values that have since been erased from the backup. Drop it, and run this again."
@@ -121,7 +125,7 @@ public final class RestoreRun {
       }
       state = proceed(page);
     }
-    return Summary.of(shardMap.spec, backup.head, backup.strings(), bytes.get());
+    return Summary.of(shardMap.spec, backup.head(), backup.strings(), bytes.get());
   }
 
   private Reply.Restoring proceed(List<byte[]> records) {
@@ -129,11 +133,13 @@ public final class RestoreRun {
   }
 
   private List<byte[]> recordsAfter(long version) {
+    unsent = unsent.stream().dropWhile(it -> it.parent().version() < version).toList();
+    if (unsent.isEmpty() || unsent.getFirst().parent().version() != version) {
+      unsent = backup.versionsAfter(version);
+    }
     List<byte[]> page = new ArrayList<>();
-    for (int next = (int) version, size = 0;
-        next < backup.versions.size() && size < PAGE_BYTES;
-        next++) {
-      page.add(Frame.encode(VersionRecord.class, backup.versions.get(next)));
+    for (int size = 0; page.size() < unsent.size() && size < PAGE_BYTES; ) {
+      page.add(Frame.encode(VersionRecord.class, unsent.get(page.size())));
       size += page.getLast().length;
     }
     return page;

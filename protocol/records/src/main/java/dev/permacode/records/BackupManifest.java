@@ -2,17 +2,19 @@ package dev.permacode.records;
 
 import dev.permacode.core.wire.Tag;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What one run of a backup added to its folder. It is written last, so a run without one counts for
- * nothing.
+ * nothing. Its versions and its parts are each in the files that it names, and then in itself.
  *
  * @param versions those since the manifest before, or else all of them
  * @param shardDigests of every shard at the head, so that the next run needs no earlier manifest
- * @param partsDigest of the names of all of the backup's parts, so that a listing shows any loss
- * @param firstRun the last that began from version 1, and so made those before it needless
- * @param versionFiles each has a {@link Page}. They stand for {@code versions} if those are many.
+ * @param partsDigest of the names of all of the backup's other files, so that a listing shows any
+ *     loss
+ * @param firstRun the last that lists everything from version 1 on, and so made the manifests
+ *     before it needless
+ * @param versionFiles each has a {@link Page}
+ * @param inherits whether it is such a first run, and names files that earlier runs wrote
  */
 public record BackupManifest(
     @Tag(1) StoredSpec spec,
@@ -23,9 +25,11 @@ public record BackupManifest(
     @Tag(value = 6, anyLength = true) List<Part> parts,
     @Tag(7) long partsDigest,
     @Tag(8) int firstRun,
-    @Tag(value = 9, since = 5) List<String> versionFiles) {
+    @Tag(value = 9, since = 5) List<String> versionFiles,
+    @Tag(value = 830, since = 6) List<PartsFile> partsFiles,
+    @Tag(value = 831, since = 6) boolean inherits) {
 
-  /** One that holds its versions itself. */
+  /** One that holds its versions and its parts itself. */
   public BackupManifest(
       StoredSpec spec,
       RuleRecord rules,
@@ -35,19 +39,25 @@ public record BackupManifest(
       List<Part> parts,
       long partsDigest,
       int firstRun) {
-    this(spec, rules, head, versions, shardDigests, parts, partsDigest, firstRun, List.of());
+    this(
+        spec,
+        rules,
+        head,
+        versions,
+        shardDigests,
+        parts,
+        partsDigest,
+        firstRun,
+        List.of(),
+        List.of(),
+        false);
   }
 
-  /** The same, with its versions moved to files whose names have this digest. */
-  public BackupManifest withVersionsIn(List<String> files, long digest) {
-    return new BackupManifest(
-        spec, rules, head, List.of(), shardDigests, parts, partsDigest + digest, firstRun, files);
-  }
+  /** A file with a {@link PartsPage}. That has its blocks' keys, so it is encrypted as they are. */
+  public record PartsFile(@Tag(1) String name, @Tag(2) String key) {}
 
-  /** The names of its run's other files. */
-  public List<String> files() {
-    return Stream.concat(parts.stream().map(Part::name), versionFiles.stream()).toList();
-  }
+  /** Consecutive parts. */
+  public record PartsPage(@Tag(value = 1, since = 6) List<Part> parts) {}
 
   /** Consecutive versions. */
   public record Page(@Tag(value = 1, since = 5) List<VersionRecord> versions) {}
@@ -62,7 +72,7 @@ public record BackupManifest(
    * One packed block.
    *
    * @param checksum of its bytes before they were encrypted
-   * @param key in hex, or empty if it is not encrypted. No other file has it.
+   * @param key in hex, or empty if it is not encrypted. Only the list of its part has it.
    */
   public record Block(
       @Tag(1) int shard,

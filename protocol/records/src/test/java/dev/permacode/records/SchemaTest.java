@@ -30,6 +30,7 @@ class SchemaTest {
           ErasureList.class,
           BackupManifest.class,
           BackupManifest.Page.class,
+          BackupManifest.PartsPage.class,
           CheckTimes.class,
           PackDirectory.class,
           IndexDirectory.class,

@@ -176,7 +176,7 @@ public final class Erased {
   }
 
   /** Which of the first so many positions of those ranges are erased. */
-  public BitSet among(int count, int shard, long[] firstPositions, int[] counts) {
+  BitSet among(int count, int shard, long[] firstPositions, int[] counts) {
     ErasedInShard some = in(shard);
     BitSet chosen = new BitSet();
     for (int range = 0, done = 0, step; done < count; range++, done += step) {

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.BackupSizes;
 import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.MemoryLocation;
@@ -20,13 +23,22 @@ import dev.permacode.store.Location;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +210,175 @@ class BackupFolderTest extends ScriptedCluster {
     folder.files().remove(pages.getFirst());
     assertThat(failure(Kind.DAMAGED, this::backUp)).contains("have gone");
     assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(count + 1);
+  }
+
+  private Summary backUpInTinyFiles(Permacode client) {
+    return BackupRun.backUp(client, IDS, watched(folder), BackupSizes.TINY, Watcher.NONE);
+  }
+
+  private static long erase(Permacode client, List<String> values) {
+    Snapshot latest = client.dictionary(IDS).latest();
+    return latest.erase(latest.find(Strings.of(values)), Duration.ofDays(30)).version();
+  }
+
+  private List<String> loadSome(String prefix, int count) {
+    List<String> values = IntStream.range(0, count).mapToObj(row -> prefix + "-" + row).toList();
+    call(it -> it.dictionary(IDS).load(Strings.of(values)));
+    return values;
+  }
+
+  /** Checks the durable files, and returns the strings that are no tombstones. */
+  private List<String> readable() {
+    try (Backup backup = Backup.open(new MemoryLocation(durable, ""), OptionalLong.empty())) {
+      call(it -> backup.check(it.context().scheduler(), Watcher.NONE));
+      return backup
+          .plainBlocks()
+          .map(PackedBlock::unpack)
+          .flatMap(
+              strings ->
+                  IntStream.range(0, strings.count())
+                      .filter(row -> !strings.isErased(row))
+                      .mapToObj(row -> Objects.requireNonNull(strings.text(row))))
+          .toList();
+    }
+  }
+
+  private List<String> filesEndingIn(String ending) {
+    return folder.files().keySet().stream().filter(it -> it.endsWith(ending)).toList();
+  }
+
+  @Test
+  void anErasureReplacesOnlyItsPartAndThePagesThatChange() {
+    List<String> kept = new ArrayList<>();
+    for (int run = 0; run < 60; run++) {
+      kept.addAll(loadSome("run" + run, 40));
+      if (run % 30 == 29) {
+        call(this::backUpInTinyFiles);
+      }
+    }
+    Set<String> before = Set.copyOf(folder.files().keySet());
+    List<String> doomed = List.of(kept.remove(50));
+    call(it -> erase(it, doomed));
+
+    call(this::backUpInTinyFiles);
+
+    assertThat(readable()).containsExactlyInAnyOrderElementsOf(kept);
+    assertThat(filesEndingIn(".parts")).hasSizeGreaterThan(3);
+    assertThat(before)
+        .filteredOn(it -> !folder.files().containsKey(it))
+        .map(it -> it.substring(it.indexOf('.') + 1))
+        .containsExactlyInAnyOrder("manifest", "manifest", "strings", "parts", "parts", "versions");
+
+    // A later request that repeats the value finds a tombstone.
+    List<String> parts = filesEndingIn(".strings");
+    call(
+        it ->
+            it.dictionary(IDS)
+                .latest()
+                .erase(it.dictionary(IDS).latest().find(Strings.of(doomed))));
+    call(this::backUpInTinyFiles);
+    assertThat(filesEndingIn(".strings")).isEqualTo(parts);
+    assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(60 * 40);
+  }
+
+  @Test
+  void runsThatAreKilledOrOvertakenAtAnyStepLoseNothingAndLeaveNoErasedValue() {
+    Random random = new Random(1);
+    List<String> kept = new ArrayList<>();
+    for (int round = 0; round < 60; round++) {
+      kept.addAll(loadSome("round" + round, 2 + random.nextInt(20)));
+      Collections.shuffle(kept, random);
+      List<String> first = random.nextBoolean() ? List.of(kept.removeLast()) : List.of();
+      List<String> second = random.nextBoolean() ? List.of(kept.removeLast()) : List.of();
+      AtomicInteger steps =
+          new AtomicInteger(1 + random.nextInt(first.isEmpty() ? 40 : 4 * round + 40));
+      boolean isKilled = random.nextBoolean();
+      scene.finish(
+          scene.new Client()
+              .start(
+                  client -> {
+                    erase(client, first);
+                    after =
+                        (_, _) -> {
+                          if (steps.decrementAndGet() <= 0 && isKilled) {
+                            throw PermacodeException.unavailable("It was killed.");
+                          } else if (steps.get() == 0) {
+                            backUpInTinyFiles(client);
+                            erase(client, second);
+                            backUpInTinyFiles(client);
+                          }
+                        };
+                    return backUpInTinyFiles(client);
+                  }));
+      after = (_, _) -> {};
+      call(it -> erase(it, second));
+
+      call(this::backUpInTinyFiles);
+
+      assertThat(readable()).containsExactlyInAnyOrderElementsOf(kept);
+      assertThat(filesEndingIn(".strings")).hasSize(partsListed());
+    }
+  }
+
+  private int partsListed() {
+    Set<String> opened = new HashSet<>();
+    after = (_, file) -> opened.add(file);
+    try (Backup backup = Backup.open(watched(folder), OptionalLong.empty())) {
+      assertThat(backup.plainBlocks().toList()).isNotEmpty();
+    }
+    after = (_, _) -> {};
+    return (int) opened.stream().filter(it -> it.endsWith(".strings")).count();
+  }
+
+  @Test
+  void aRunThatReadsAStalledRunsManifestDeletesNothingByIt() {
+    List<String> kept = new ArrayList<>(loadSome("first", 5));
+    call(this::backUpInTinyFiles);
+    kept.addAll(loadSome("second", 5));
+    MemoryLocation ofStalledRun = new MemoryLocation(new TreeMap<>(folder.files()), "");
+    call(it -> BackupRun.backUp(it, IDS, ofStalledRun, BackupSizes.TINY, Watcher.NONE));
+    call(this::backUpInTinyFiles);
+    List<String> doomed = List.of(kept.removeFirst());
+
+    failure(
+        Kind.EXISTS,
+        client -> {
+          after =
+              (_, _) -> {
+                after = (_, _) -> {};
+                erase(client, doomed);
+                backUpInTinyFiles(client);
+                ofStalledRun
+                    .files()
+                    .forEach(
+                        (name, bytes) -> {
+                          if (name.endsWith(".manifest")) {
+                            folder.files().put(name, bytes);
+                          }
+                        });
+              };
+          return backUpInTinyFiles(client);
+        });
+
+    call(this::backUpInTinyFiles);
+    assertThat(readable()).containsExactlyInAnyOrderElementsOf(kept);
+  }
+
+  @Test
+  void tombstonesThatAreLongerThanTheirStringsSplitTheirBlock() {
+    List<String> shortOnes = IntStream.range(0, 20_000).mapToObj(Integer::toString).toList();
+    List<String> longOnes = IntStream.range(0, 200).mapToObj(i -> i + "x".repeat(30_000)).toList();
+    call(
+        it ->
+            it.dictionary(IDS)
+                .load(Strings.of(Stream.concat(shortOnes.stream(), longOnes.stream()).toList())));
+    call(this::backUp);
+    call(it -> erase(it, shortOnes));
+
+    call(this::backUp);
+
+    assertThat(readable()).containsExactlyInAnyOrderElementsOf(longOnes);
+    assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(20_200);
   }
 
   @Test

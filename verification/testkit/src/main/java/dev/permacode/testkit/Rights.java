@@ -52,7 +52,7 @@ public final class Rights {
       ADMIN ONE     -       WORKER  ReadPairs
       ADMIN ONE     decodes NODE    Salvage
       ADMIN ALL     -       NODE    Drain Init GiveUp Upgrade
-      ADMIN ALL     decodes WORKER  BackUp Feed
+      ADMIN ALL     decodes WORKER  BackUp RewriteBackup Feed
       """
           .lines()
           .map(line -> line.split(" +", 5))

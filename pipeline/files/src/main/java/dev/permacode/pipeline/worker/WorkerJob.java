@@ -104,6 +104,8 @@ final class WorkerJob implements AutoCloseable {
         case WorkerRequest.ReadPairs read ->
             WorkersImport.read(read, open(read.batch(), NewColumn.CODE), blocks);
         case WorkerRequest.BackUp copy -> backUp(copy);
+        case WorkerRequest.RewriteBackup old ->
+            new WorkerReply.BackedUp(carrierOf(old.backup()).rewrite(old.run(), old.parts()));
         case WorkerRequest.Feed feed ->
             new WorkerReply.Fed(
                 carrierOf(feed.backup())

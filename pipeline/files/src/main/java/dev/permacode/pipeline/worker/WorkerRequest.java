@@ -48,7 +48,7 @@ sealed interface WorkerRequest<R extends WorkerReply> {
             role.require(Role.ADMIN);
             yield it.batch().targets();
           }
-          case BackUp _, Feed _ -> {
+          case BackUp _, RewriteBackup _, Feed _ -> {
             role.require(Role.ADMIN);
             limits.requireWholeCluster();
             limits.requireDecoding();
@@ -135,6 +135,10 @@ sealed interface WorkerRequest<R extends WorkerReply> {
 
   /** See {@link Carrier#copy}. */
   record BackUp(Backup backup, int run, List<Carrier.Addition> additions)
+      implements WorkerRequest<WorkerReply.BackedUp> {}
+
+  /** See {@link Carrier#rewrite}. */
+  record RewriteBackup(Backup backup, int run, List<Carrier.Rewrite> parts)
       implements WorkerRequest<WorkerReply.BackedUp> {}
 
   /** See {@link Carrier#feed}. */

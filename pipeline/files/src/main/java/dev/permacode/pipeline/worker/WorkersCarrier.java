@@ -24,7 +24,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -63,7 +65,7 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
     Shared shared =
         new Shared(new WorkerRequest.Backup(dictionary.spec.id(), folder), fallback.of(dictionary));
     // Waits for a worker that has a place, and sees the backup.
-    var _ = shared.dispatch(0, List.of(List.of()), _ -> {});
+    var _ = shared.copyOnWorkers(0, List.of(List.of()), _ -> {});
     return shared;
   }
 
@@ -87,35 +89,54 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
           additions.stream()
               .collect(Collectors.partitioningBy(it -> jsonBytes(it) <= MOST_REQUEST_BYTES));
       List<Addition> fitting = byFit.getOrDefault(true, List.of());
-      int shardsEach =
-          Math.max(1, Math.ceilDiv(fitting.size(), SHARES_PER_WORKER * team.members.size()));
-      List<List<Addition>> shares =
-          fitting.stream()
-              .gather(Gatherers.windowFixed(shardsEach))
-              .flatMap(some -> ListPieces.of(some, Shared::jsonBytes, REQUEST_BYTES).stream())
-              .toList();
+      List<List<Addition>> shares = shareOut(fitting, Shared::jsonBytes);
 
-      List<BackupManifest.Part> parts = new ArrayList<>(dispatch(run, shares, copied));
+      List<BackupManifest.Part> parts = new ArrayList<>(copyOnWorkers(run, shares, copied));
       parts.addAll(here.copy(run, byFit.getOrDefault(false, List.of()), copied));
       return parts;
     }
 
-    private static long jsonBytes(Addition addition) {
-      return 100L * addition.segments().size() + 16L * addition.erased().length;
+    private <T> List<List<T>> shareOut(List<T> work, ToLongFunction<T> jsonBytes) {
+      int each = Math.max(1, Math.ceilDiv(work.size(), SHARES_PER_WORKER * team.members.size()));
+      return work.stream()
+          .gather(Gatherers.windowFixed(each))
+          .flatMap(some -> ListPieces.of(some, jsonBytes, REQUEST_BYTES).stream())
+          .toList();
     }
 
-    private List<BackupManifest.Part> dispatch(
+    private static long jsonBytes(Addition addition) {
+      return 200 + 100L * addition.segments().size();
+    }
+
+    private List<BackupManifest.Part> copyOnWorkers(
         int run, List<List<Addition>> shares, LongConsumer copied) {
+      return dispatch(
+          shares, Addition::strings, share -> new WorkerRequest.BackUp(backup, run, share), copied);
+    }
+
+    @Override
+    public List<BackupManifest.Part> rewrite(int run, List<Rewrite> parts) {
+      return dispatch(
+          shareOut(parts, it -> 150L * it.part().blocks().size() + 10L * it.rows().length),
+          it -> it.part().blocks().stream().mapToLong(BackupManifest.Block::count).sum(),
+          share -> new WorkerRequest.RewriteBackup(backup, run, share),
+          _ -> {});
+    }
+
+    /** The parts come in the order of the shares. */
+    private <T> List<BackupManifest.Part> dispatch(
+        List<List<T>> shares,
+        ToLongFunction<T> strings,
+        Function<List<T>, WorkerRequest<WorkerReply.BackedUp>> request,
+        LongConsumer copied) {
       List<Dispatch.Item> items = new ArrayList<>();
-      for (List<Addition> share : shares) {
+      for (List<T> share : shares) {
         items.add(
             new Dispatch.Item(
-                items.size(),
-                Math.max(1, share.stream().mapToLong(Addition::strings).sum()),
-                null));
+                items.size(), Math.max(1, share.stream().mapToLong(strings).sum()), null));
       }
       Dispatch.Step<WorkerReply.BackedUp> step =
-          (worker, share) -> worker.call(new WorkerRequest.BackUp(backup, run, shares.get(share)));
+          (worker, share) -> worker.call(request.apply(shares.get(share)));
       try {
         return new Dispatch<>(team, items, step, copied)
             .run().values().stream().flatMap(answer -> answer.value().parts().stream()).toList();

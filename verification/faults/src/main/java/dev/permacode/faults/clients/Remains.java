@@ -54,21 +54,33 @@ final class Remains {
     byte[] bytes = Files.readAllBytes(file);
     StringBuilder all = new StringBuilder(new String(bytes, ISO_8859_1));
     if (file.toString().endsWith(".manifest")) {
-      for (BackupManifest.Part part :
-          Frame.decode(BackupManifest.class, bytes, file.toString()).parts()) {
+      BackupManifest manifest = Frame.decode(BackupManifest.class, bytes, file.toString());
+      List<BackupManifest.Part> parts = new ArrayList<>(manifest.parts());
+      for (BackupManifest.PartsFile page : manifest.partsFiles()) {
+        byte[] frame =
+            cipherOf(page.key()).doFinal(Files.readAllBytes(file.resolveSibling(page.name())));
+        parts.addAll(Frame.decode(BackupManifest.PartsPage.class, frame, page.name()).parts());
+      }
+      for (BackupManifest.Part part : parts) {
         byte[] blocks = Files.readAllBytes(file.resolveSibling(part.name()));
         int offset = 0;
         for (BackupManifest.Block block : part.blocks()) {
-          Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-          cipher.init(
-              Cipher.DECRYPT_MODE,
-              new SecretKeySpec(HexFormat.of().parseHex(block.key()), "AES"),
-              new IvParameterSpec(new byte[16]));
-          all.append(new String(cipher.doFinal(blocks, offset, block.length()), ISO_8859_1));
+          all.append(
+              new String(
+                  cipherOf(block.key()).doFinal(blocks, offset, block.length()), ISO_8859_1));
           offset += block.length();
         }
       }
     }
     return all.toString();
+  }
+
+  private static Cipher cipherOf(String key) throws GeneralSecurityException {
+    Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+    cipher.init(
+        Cipher.DECRYPT_MODE,
+        new SecretKeySpec(HexFormat.of().parseHex(key), "AES"),
+        new IvParameterSpec(new byte[16]));
+    return cipher;
   }
 }

@@ -122,6 +122,20 @@ public final class Snapshot {
     return new Snapshot(shardMap, lookups, lineage, state.withRule(rule), own);
   }
 
+  /**
+   * For Permacode's own modules, which ask the cluster as nodes: the audit log has its decodes in
+   * the caller's name.
+   */
+  public Snapshot onBehalfOf(Optional<Identity> who) {
+    return who.map(it -> new Snapshot(shardMap, lookups.onBehalfOf(it.name()), lineage, state, own))
+        .orElse(this);
+  }
+
+  /** For Permacode's own tools: the audit log has its decodes as an export. */
+  public Snapshot forExport() {
+    return new Snapshot(shardMap, lookups.forExport(), lineage, state, own);
+  }
+
   /** See {@link Lookups#forAudit}. */
   Snapshot forAudit() {
     return new Snapshot(shardMap, lookups.forAudit(), lineage, state, own);

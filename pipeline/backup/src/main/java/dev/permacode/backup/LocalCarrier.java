@@ -50,11 +50,13 @@ public final class LocalCarrier implements Carrier {
   private final DictionarySpec spec;
   private final BackupFolder folder;
   private final int partBytes;
+  private final String onBehalfOf;
 
   /** They are asked last, so that a dead one doesn't cost each block a timeout. */
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
 
-  private LocalCarrier(ShardMap shardMap, Location backup, BackupSizes sizes) {
+  private LocalCarrier(ShardMap shardMap, Location backup, BackupSizes sizes, String onBehalfOf) {
+    this.onBehalfOf = onBehalfOf;
     this.partBytes = sizes.partBytes();
     this.context = shardMap.context;
     this.shardMap = shardMap;
@@ -67,7 +69,12 @@ public final class LocalCarrier implements Carrier {
   }
 
   static Maker of(Location backup, BackupSizes sizes) {
-    return dictionary -> new LocalCarrier(dictionary, backup, sizes);
+    return dictionary -> new LocalCarrier(dictionary, backup, sizes, "");
+  }
+
+  /** For a worker, which asks the cluster as a node. */
+  public static Maker onBehalfOf(String credential, Location backup) {
+    return dictionary -> new LocalCarrier(dictionary, backup, BackupSizes.DEFAULT, credential);
   }
 
   private int threads() {
@@ -138,7 +145,8 @@ public final class LocalCarrier implements Carrier {
         firstCodes,
         counts,
         false,
-        Optional.ofNullable(addition.erasure()));
+        Optional.of(
+            new NodeRequest.ForBackup(Optional.ofNullable(addition.erasure()), onBehalfOf)));
   }
 
   private byte[] fetch(NodeRequest.Salvage request) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,13 @@ public final class Lookups {
   private final CodeMap codeMap;
   private final ImportedCodes imported;
 
-  private final boolean isForAudit;
+  private final Purpose purpose;
 
   /** From the last answer, so that the next one's list need not grow. */
-  private volatile int usualStringBytes;
+  private final AtomicInteger usualStringBytes;
+
+  /** What its requests say of themselves, as in {@link NodeRequest.Decode}. */
+  private record Purpose(boolean isForAudit, String onBehalfOf, boolean isExport) {}
 
   public Lookups(ShardMap shardMap, Router router, PageCache pages) {
     this.shardMap = shardMap;
@@ -45,21 +49,31 @@ public final class Lookups {
 
     this.codeMap = new CodeMap(shardMap, pages);
     this.imported = new ImportedCodes(shardMap, router, codeMap);
-    this.isForAudit = false;
+    this.purpose = new Purpose(false, "", false);
+    this.usualStringBytes = new AtomicInteger();
   }
 
-  private Lookups(Lookups shared) {
+  private Lookups(Lookups shared, Purpose purpose) {
     this.shardMap = shared.shardMap;
     this.router = shared.router;
 
     this.codeMap = shared.codeMap;
     this.imported = shared.imported;
-    this.isForAudit = true;
+    this.usualStringBytes = shared.usualStringBytes;
+    this.purpose = purpose;
   }
 
   /** Its strings must not be handed to the caller. See {@link NodeRequest.Decode}. */
   public Lookups forAudit() {
-    return new Lookups(this);
+    return new Lookups(this, new Purpose(true, purpose.onBehalfOf, purpose.isExport));
+  }
+
+  public Lookups onBehalfOf(String credential) {
+    return new Lookups(this, new Purpose(purpose.isForAudit, credential, purpose.isExport));
+  }
+
+  public Lookups forExport() {
+    return new Lookups(this, new Purpose(purpose.isForAudit, purpose.onBehalfOf, true));
   }
 
   /**
@@ -230,7 +244,8 @@ public final class Lookups {
     Distinct positions = stored == null ? null : distinct(stored, 0, stored.length);
     long[] distinct = positions == null ? wanted.codes : positions.codes;
     Strings found =
-        new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
+        new Strings(
+            ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes.get()));
     int[] indexOfRank = new int[ranks];
 
     router.deliver(
@@ -239,7 +254,7 @@ public final class Lookups {
           allowance.check(found.totalBytes());
           return decoding(version.head(), some, distinct, found, indexOfRank);
         });
-    usualStringBytes = found.totalBytes() / Math.max(1, ranks) + 1;
+    usualStringBytes.set(found.totalBytes() / Math.max(1, ranks) + 1);
     int[] indexOfCode =
         positions == null ? indexOfRank : match(wanted, positions, indexOfRank, found);
     for (int i = 0; found.hasLabels() && i < ranks; i++) {
@@ -366,7 +381,15 @@ public final class Lookups {
     Arrays.setAll(counts, i -> stretches.get(i).count());
     byte[] codes = PackedCodes.pack(Stretch.members(stretches, distinct));
     return new Router.Shipment<>(
-        new NodeRequest.Decode(shardMap.spec.id(), version, shards, counts, codes, isForAudit),
+        new NodeRequest.Decode(
+            shardMap.spec.id(),
+            version,
+            shards,
+            counts,
+            codes,
+            purpose.isForAudit,
+            purpose.onBehalfOf,
+            purpose.isExport),
         (blocks, route) -> {
           int first = found.count();
           blocks.forEach(block -> PackedBlock.unpack(block, found));

@@ -77,7 +77,7 @@ public final class BulkCalls {
             yield () -> getOrAssign(fields.whole(Request.Assign::of), streams, caller, turn);
           }
           case "encode" -> () -> encode(fields.whole(Request.Encode::of), streams);
-          case "decode" -> () -> decode(fields.whole(Request.Decode::of), streams);
+          case "decode" -> () -> decode(fields.whole(Request.Decode::of), streams, caller);
           default ->
               throw PermacodeException.invalid(
                   "\"op\" must be \"load\", \"get_or_assign\", \"encode\" or \"decode\".");
@@ -186,8 +186,8 @@ public final class BulkCalls {
             .formatted(mark.dictionary()));
   }
 
-  private void decode(Request.Decode request, Streams streams) {
-    Snapshot snapshot = dictionaries.at(request.pin());
+  private void decode(Request.Decode request, Streams streams, Optional<Identity> caller) {
+    Snapshot snapshot = dictionaries.at(request.pin()).onBehalfOf(caller);
     try (Spool spool = new Spool(scheduler, spill, new Budget(budget.keptBytes()))) {
       CodeRows rows =
           new CodeRows(snapshot, request.binary(), scheduler, lanes, streams::sendBatch);

@@ -50,7 +50,7 @@ public final class JsonCalls {
         route("load", Role.LOAD, this::load).behind(turns::enterToLoad),
         route("get_or_assign", Role.LOAD, this::getOrAssign).behind(turns::enterToLoad),
         route("encode", Role.READ, (fields, _) -> encode(fields)).behind(turns),
-        route("decode", Role.READ, (fields, _) -> decode(fields)).behind(turns));
+        route("decode", Role.READ, this::decode).behind(turns));
   }
 
   private Route route(String op, Role role, BiFunction<Fields, WebRequest, WebResponse> call) {
@@ -121,10 +121,10 @@ public final class JsonCalls {
         answer -> JsonRows.write(codes, answer));
   }
 
-  private WebResponse decode(Fields fields) {
+  private WebResponse decode(Fields fields, WebRequest call) {
     Codes codes = fields.requiredArray("codes", JsonRows::codes);
     Request.Decode request = fields.whole(Request.Decode::of);
-    Snapshot snapshot = dictionaries.at(request.pin());
+    Snapshot snapshot = dictionaries.at(request.pin()).onBehalfOf(call.caller());
     request.pin().mark().ifPresent(mark -> mark.checkVouchesFor(codes, "the request", TO_VOUCH));
     Strings values =
         snapshot.decodeWithin(codes, MOST_DECODED_BYTES).orElseThrow(JsonCalls::tooLong);

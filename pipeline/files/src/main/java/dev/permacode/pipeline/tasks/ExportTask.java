@@ -62,7 +62,8 @@ public record ExportTask(
           (file, to) -> {
             LongStream codes =
                 snapshot.codes(first + file * rowsPerFile, first + (file + 1) * rowsPerFile);
-            return EntriesOfCodes.export(files.get(file).name(), to, snapshot, codes, done);
+            return EntriesOfCodes.export(
+                files.get(file).name(), to, snapshot.forExport(), codes, done);
           });
     }
     return new Result(rows, count);

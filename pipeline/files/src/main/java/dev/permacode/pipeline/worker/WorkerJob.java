@@ -144,7 +144,7 @@ final class WorkerJob implements AutoCloseable {
         backup,
         _ -> {
           LOG.log(Level.INFO, "Carrying the strings of a backup.");
-          return WorkersCarrier.open(backup, client.context(), roots);
+          return WorkersCarrier.open(backup, client.context(), roots, caller);
         });
   }
 
@@ -261,7 +261,7 @@ final class WorkerJob implements AutoCloseable {
     Snapshot snapshot =
         Objects.requireNonNull(dictionaries.get(origin.dictionary())).at(origin.mark().version());
     snapshot.checkMark(origin.mark(), "the command");
-    return snapshot;
+    return snapshot.onBehalfOf(caller.identity());
   }
 
   private WorkerReply writeCodes(

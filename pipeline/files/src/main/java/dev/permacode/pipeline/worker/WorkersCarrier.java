@@ -9,6 +9,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.security.Caller;
+import dev.permacode.core.security.Identity;
 import dev.permacode.pipeline.worker.Team.Member;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.store.Location;
@@ -52,8 +54,11 @@ public final class WorkersCarrier implements Carrier.Maker, AutoCloseable {
   }
 
   /** A worker's own part. */
-  static Carrier open(WorkerRequest.Backup backup, ClientContext client, Guard roots) {
-    Carrier.Maker maker = LocalCarrier.of(roots.locateBackup(backup.folder()));
+  static Carrier open(
+      WorkerRequest.Backup backup, ClientContext client, Guard roots, Caller caller) {
+    Carrier.Maker maker =
+        LocalCarrier.onBehalfOf(
+            caller.identity().map(Identity::name).orElse(""), roots.locateBackup(backup.folder()));
     return maker.of(
         new ShardMap(
             client,

@@ -8,6 +8,7 @@ import dev.permacode.bench.scenario.Cold;
 import dev.permacode.bench.scenario.Columns;
 import dev.permacode.bench.scenario.Commands;
 import dev.permacode.bench.scenario.Counts;
+import dev.permacode.bench.scenario.DailyErasures;
 import dev.permacode.bench.scenario.Decode;
 import dev.permacode.bench.scenario.DirtyHours;
 import dev.permacode.bench.scenario.Faults;
@@ -57,6 +58,7 @@ import picocli.CommandLine.ScopeType;
       Decode.class,
       MovingIn.class,
       BackupAndRestore.class,
+      DailyErasures.class,
       Rebuild.class,
       Outage.class,
       Idle.class,

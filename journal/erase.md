@@ -39,6 +39,23 @@ In one later run of the same kind, 10,000 of 22.5 million imported values were h
 The fault check's trial `erasing` searches the next backup, with its keys, and every node's folder for each erased name. Its first run used the names as load ids, which are kept, and both searches caught that.
 Without that it passed, with 119 faults and 48 erasures.
 
+## Purges by a deadline
+
+Ten erased ids of 10 million had the nodes rewrite 443 of 480 MB, so daily requests rewrote everything daily. `--purge-within` lets a month's erasures share one pass.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| Blank the key in place? | | It would write far less, but files never change, and a crash in the middle would need a new kind of recovery. |
+| How does a node know, after a restart, which erasures a file lacks? | A version or a list's id in the slab's header; a record of passes; the header's digest | The digest, which is a sum. The node keeps each waiting erasure's positions apart, and takes their sums off the whole, the newest first, until it meets the header's. Nothing new is stored, so nothing can be stale. |
+| Who watches the clock? | The leader; each node | Each node. The deadline is in the version's record and in the list, so the catalog has no new state, and a restored copy keeps the original's deadline. |
+| How does a plain `erase` of the same values hurry them? | A flag in the client's polls; a new command; another version | The time asked for is part of the list's id, so it is another version, and reaches nodes that are down. Each erasure takes all earlier ones along, which keeps the waiting ones in order. |
+| When does a pass start? | A share of the term; a fixed time before | Three days before, or half way. A dense node needs about 12 minutes of its disk, but gives way to loads, and may be down for a day. |
+
+A resting node runs no upkeep, and the leader repeats its last health. Both had to learn of purges, or the deadline passed unnoticed: `PurgeDeadlinesTest`.
+
+The list of erased positions took 16 bytes each, and twice that while an erasure copied it. Five years of 10,000 a day would have peaked at 584 MB, beside the 840 MB that loads may take of a 1,472 MB heap.
+A digest for each eight positions, not each one, makes it 9 bytes, and the limit now counts the copy.
+
 ## Not built
 
 - The list of erased positions is on the heap, and only grows.

@@ -119,3 +119,14 @@ The standard hour is from `bin/bench hourly --tls --build-memory 8g --hours 5`, 
 whose commit waited 1.7 s. The fifth is from `--scale 0.2 --dictionary 10000000 --hours 3 --node-memory 3g`, three times each in turn,
 while the machine was busy with other work.
 
+
+## The audit log
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| Who writes a line? | The command; the node | The node, by the certificate that it saw. A client can leave out what it likes. |
+| Where? | The catalog; the witness; a file of its own; the node's log | The node's log. Reads must go on without a leader or a witness, and operators already collect and rotate logs. The price is that there is no one place to ask. |
+| What is a bulk decode? | Requests over some size; every decode, summed | Every decode. Anyone could stay under a size. |
+| Gateways and workers ask as nodes | Logs of their own; the caller's name in the request | The name, which only a node's credential may give. All lines are then in one kind of log. |
+
+Messages and rules can quote values, so a line has only a failure's kind, and nothing of a rule. `AuditLinesTest` searches the whole log for its values.

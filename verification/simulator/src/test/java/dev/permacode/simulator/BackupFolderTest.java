@@ -293,23 +293,24 @@ class BackupFolderTest extends ScriptedCluster {
       AtomicInteger steps =
           new AtomicInteger(1 + random.nextInt(first.isEmpty() ? 40 : 4 * round + 40));
       boolean isKilled = random.nextBoolean();
-      scene.finish(
-          scene.new Client()
-              .start(
-                  client -> {
-                    erase(client, first);
-                    after =
-                        (_, _) -> {
-                          if (steps.decrementAndGet() <= 0 && isKilled) {
-                            throw PermacodeException.unavailable("It was killed.");
-                          } else if (steps.get() == 0) {
-                            backUpInTinyFiles(client);
-                            erase(client, second);
-                            backUpInTinyFiles(client);
-                          }
-                        };
-                    return backUpInTinyFiles(client);
-                  }));
+      var _ =
+          scene.finish(
+              scene.new Client()
+                  .start(
+                      client -> {
+                        erase(client, first);
+                        after =
+                            (_, _) -> {
+                              if (steps.decrementAndGet() <= 0 && isKilled) {
+                                throw PermacodeException.unavailable("It was killed.");
+                              } else if (steps.get() == 0) {
+                                backUpInTinyFiles(client);
+                                erase(client, second);
+                                backUpInTinyFiles(client);
+                              }
+                            };
+                        return backUpInTinyFiles(client);
+                      }));
       after = (_, _) -> {};
       call(it -> erase(it, second));
 

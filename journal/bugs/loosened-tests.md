@@ -312,4 +312,4 @@ The disks then went back to when the second was called `a`. The operator dropped
 Had the second been dropped as `b`, the old check would have passed too. The seed's workload and timing are unchanged. Whether 0.6.0 behaves alike was not tried.
 
 A second reader (a model) found no broken promise, but saw that the seed contradicted a row of docs/history.md, by which the new `b` should have stopped. `Standing.isNameLost` lets the drop free the name. The manual now says so, which was that reader's condition for approval; the product is unchanged.
-The reader also noted that any higher load moves the codes to their new owner, where only a resume that retired them should. That matters only after a drop under another name, and has not been narrowed.
+The reader also noted that any higher load moves the codes to their new owner, where only a resume that retired them should. So the check was narrowed: a dictionary now takes over only those of the name's codes that its own history has retired.

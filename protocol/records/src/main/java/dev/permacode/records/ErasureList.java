@@ -34,8 +34,17 @@ public record ErasureList(
         term);
   }
 
+  /** The list as it was when its history had retired only the first few ranges. */
+  public ErasureList withFirstRetired(int ranges) {
+    return new ErasureList(codes, fingerprints, retired.subList(0, ranges), term);
+  }
+
+  /** Lists with one digest are taken for the same, so it covers all that decides what they hit. */
   public long digest() {
-    long ofStrings = Digests.fold(Digests.fold(0, codes), fingerprints);
-    return term.map(it -> Digests.fold(ofStrings, it.withinMillis())).orElse(ofStrings);
+    long digest = Digests.fold(Digests.fold(0, codes), fingerprints);
+    for (Retired range : retired) {
+      digest = Digests.fold(digest, range.after(), range.upTo());
+    }
+    return term.isPresent() ? Digests.fold(digest, term.get().withinMillis()) : digest;
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.server.leader;
 
+import java.util.stream.IntStream;
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
@@ -527,18 +528,26 @@ public final class ErasureKeeper {
               .orElseThrow(() -> PermacodeException.unavailable("The catalog is being rebuilt."));
       ErasureList list =
           new ListedStrings(office, pulses, spec.id(), catalog.head(spec.id())).listOf(places);
-      if (places.list() == 0 || isNamedBy(id, list)) {
-        files.add(spec.origin(), id, list);
-      } else {
-        files.markLost(spec.origin(), id);
-      }
+      (places.list() == 0 ? Optional.of(list) : asFirstWritten(id, list))
+          .ifPresentOrElse(
+              it -> files.add(spec.origin(), id, it), () -> files.markLost(spec.origin(), id));
     }
     if (!keepsSome) {
       markToWrite(spec, listing).ifPresent(mark -> files.mark(spec.origin(), mark));
     }
   }
 
-  /** A history that lacks some of a list's strings makes another list of its places. */
+  /**
+   * Leaves out the codes that were retired after the erasure. It is empty if this history lacks
+   * some of the list's strings or retired ranges.
+   */
+  private static Optional<ErasureList> asFirstWritten(long id, ErasureList now) {
+    return IntStream.rangeClosed(0, now.retired().size())
+        .mapToObj(now::withFirstRetired)
+        .filter(it -> isNamedBy(id, it))
+        .findFirst();
+  }
+
   private static boolean isNamedBy(long id, ErasureList list) {
     return LongStream.iterate(list.digest() | 1, it -> Digests.mix(it) | 1)
         .limit(MOST_IDS_OF_A_LIST)

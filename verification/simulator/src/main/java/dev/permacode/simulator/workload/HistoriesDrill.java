@@ -18,6 +18,7 @@ import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
+import dev.permacode.server.witness.ErasedValues;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Coverage;
@@ -29,6 +30,7 @@ import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.store.Location;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -211,7 +213,7 @@ public final class HistoriesDrill {
     long code = dictionary.load(Strings.of(List.of(value))).codes().get(0);
     cluster.world.log("operator", () -> "gets code " + code);
     Snapshot latest = dictionary.latest();
-    told.noteLoad(info, new Recollection.Pair(value, code), latest.rule());
+    told.noteLoad(info, new Recollection.Pair(value, code), latest);
     decodeAll(latest, info);
   }
 
@@ -240,7 +242,8 @@ public final class HistoriesDrill {
   }
 
   private void erase(Permacode client, DictionaryInfo info) {
-    Snapshot latest = client.dictionary(info.name()).latest();
+    Dictionary dictionary = client.dictionary(info.name());
+    Snapshot latest = dictionary.latest();
     long index = chance.below((int) Math.max(1, latest.count()));
     for (long code : latest.codes(index, index + 1).toArray()) {
       boolean wasInDoubt = told.beginErasing(info, code);
@@ -253,8 +256,27 @@ public final class HistoriesDrill {
         }
         throw failure;
       }
+      checkListed(dictionary, latest, code);
       erasure.awaitHidden();
       told.noteErased(info, code);
+    }
+  }
+
+  /**
+   * A lost history may have had the value under any retired code. Chance would seldom restore just
+   * such a backup, so this looks at the witness's lists.
+   */
+  private void checkListed(Dictionary dictionary, Snapshot version, long erased) {
+    long origin = dictionary.topology().layout(dictionary.id()).spec().origin();
+    ErasedValues listed =
+        ErasedValues.NONE.plus(
+            cluster.witness.listsOf(origin).stream()
+                .filter(list -> Arrays.binarySearch(list.codes(), erased) >= 0)
+                .toList());
+    for (long code = version.firstCode(); code <= version.size(); code++) {
+      Recollection.require(
+          version.holds(code) || listed.mayHave(code),
+          "no list that erases code %d reaches the retired code %d".formatted(erased, code));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.permacode.simulator.workload;
 
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.values.Rule;
 import dev.permacode.simulator.world.Violation;
@@ -33,15 +34,18 @@ final class Recollection {
   }
 
   /** For a new value. */
-  void noteLoad(DictionaryInfo dictionary, Pair pair, Rule rule) {
+  void noteLoad(DictionaryInfo dictionary, Pair pair, Snapshot version) {
+    Rule rule = version.rule();
     noteImport(dictionary, pair);
     require(
         byName.put(new Place(dictionary.name(), pair.code()), dictionary.identity()) == null,
         "the name '%s' gave code %d again".formatted(dictionary.name(), pair.code()));
-    // A dictionary that goes on after a name's lost codes has retired them, and so now owns them.
+    // A dictionary owns those of its name's lost codes that it has retired.
     byName.replaceAll(
         (place, owner) ->
-            place.owner().equals(dictionary.name()) && place.code() < pair.code()
+            place.owner().equals(dictionary.name())
+                    && place.code() < pair.code()
+                    && !version.holds(place.code())
                 ? dictionary.identity()
                 : owner);
     Set<String> owed = nulls.computeIfAbsent(dictionary.identity(), _ -> new TreeSet<>());

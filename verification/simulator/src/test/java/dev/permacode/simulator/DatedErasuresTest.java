@@ -114,6 +114,7 @@ class DatedErasuresTest extends OperatedCluster {
       scene.world.runFor(Duration.ofMillis(100));
     }
     assertThat(reads).allSatisfy(it -> assertThat(scene.finish(it)).isCompletedExceptionally());
+    assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("decodes nothing"));
 
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("--erase-again");
     call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(1), false));

@@ -228,15 +228,7 @@ class LostErasuresTest extends OperatedCluster {
     backUp(IDS);
     restore(old);
     call(it -> it.resume(IDS, 4));
-    run(
-        it -> {
-          Snapshot latest = it.dictionary(IDS).latest();
-          Strings person = Strings.of(List.of(PERSON));
-          latest.erase(
-              latest.find(person),
-              latest.fingerprintIfLost(person, 0).stream().toArray(),
-              Duration.ZERO);
-        });
+    eraseThoughAbsent(PERSON);
     call(it -> it.drop(IDS));
     restoreBackupAs(IDS);
     assertThat(this.<List<@Nullable String>>call(it -> decode(it, 4, 3, 4)))
@@ -245,6 +237,57 @@ class LostErasuresTest extends OperatedCluster {
     call(it -> it.resume(IDS, 4));
     scene.world.runFor(A_WHILE);
     assertThat(isOnAnyDisk(PERSON)).isFalse();
+  }
+
+  @Test
+  void aRepeatedErasureReachesTheCodesThatWereRetiredSinceTheFirst() {
+    retireUpTo(3);
+    eraseThoughAbsent(PERSON);
+    List<Drive.Image> old = scene.copyDisks();
+    assertThat(load(IDS, PERSON)).isEqualTo(4);
+    long version = call(it -> it.dictionary(IDS).latest().version());
+    backUp(IDS);
+    restore(old);
+    call(it -> it.resume(IDS, 4));
+
+    eraseThoughAbsent(PERSON);
+
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    call(it -> it.resume(IDS, 4));
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, version, 2, 4)))
+        .containsExactly("bob", null);
+  }
+
+  @Test
+  void aListIsWrittenAgainAsItWasThoughMoreCodesAreRetired() {
+    retireUpTo(3);
+    erase("ann");
+    retireUpTo(4);
+    String name = lists().getFirst();
+    byte[] before = cluster.witness.files().remove(name);
+
+    scene.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.witness.files().get(name)).isNotNull().isEqualTo(before);
+  }
+
+  /** Loses a load that gave this code. */
+  private void retireUpTo(long code) {
+    List<Drive.Image> old = scene.copyDisks();
+    assertThat(load(IDS, "lost-" + code)).isEqualTo(code);
+    restore(old);
+    call(it -> it.resume(IDS, code));
+  }
+
+  private void eraseThoughAbsent(String value) {
+    run(
+        it -> {
+          Snapshot latest = it.dictionary(IDS).latest();
+          Strings row = Strings.of(List.of(value));
+          latest.erase(
+              latest.find(row), latest.fingerprintIfLost(row, 0).stream().toArray(), Duration.ZERO);
+        });
   }
 
   @Test
@@ -341,9 +384,54 @@ class LostErasuresTest extends OperatedCluster {
     }
 
     failure(Kind.UNAVAILABLE, LostErasuresTest::decodeAnn);
+    assertThat(problemsOfDecodes()).singleElement().asString().contains(IDS, "--erase-again");
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("--erase-again");
     call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(2), false));
+    assertThat(problemsOfDecodes()).isEmpty();
     assertThat(call(LostErasuresTest::decodeAnn).text(0)).isEqualTo("ann");
+  }
+
+  private List<String> problemsOfDecodes() {
+    return call(Permacode::status).problems().stream()
+        .filter(it -> it.contains("decodes nothing"))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusTellsOfARestoreThatCannotReadAListUntilItIsPutBack(boolean isDamaged) {
+    String name = backUpEraseAndDrop();
+    byte[] sound = cluster.witness.files().remove(name);
+    if (isDamaged) {
+      cluster.witness.files().put(name, new byte[20]);
+    }
+    restoreBackupAs(IDS);
+    failure(Kind.UNAVAILABLE, LostErasuresTest::decodeAnn);
+    assertThat(problemsOfDecodes()).singleElement().asString().contains(IDS, "--erase-again");
+
+    cluster.witness.files().put(name, sound);
+    scene.world.runFor(Lease.LONGEST);
+    assertOnlyAnnIsErased();
+    assertThat(problemsOfDecodes()).isEmpty();
+  }
+
+  @Test
+  void aDecodeWhoseTimeEndsInMidRequestStillTellsOfTheLostList() {
+    cluster.witness.files().remove(backUpEraseAndDrop());
+    restoreBackupAs(IDS);
+    for (int tries = 0; tries < 8; tries++) {
+      assertThat(failure(Kind.UNAVAILABLE, LostErasuresTest::decodeAnn))
+          .doesNotContainPattern("At \\S+ Node \\S+ did not answer")
+          .contains("--erase-again");
+    }
+  }
+
+  /** Returns the name of the erasure's list. */
+  private String backUpEraseAndDrop() {
+    backUp(IDS);
+    erase("ann");
+    call(it -> it.drop(IDS));
+    return lists().getFirst();
   }
 
   @Test

@@ -228,10 +228,16 @@ final class Delivery<P extends Parcel> {
   private void end(Trip trip) {
     open.remove(trip);
     trip.secondTry.forEach(Trip::cancel);
+    boolean isCutShort = !trip.call.isDone() && isOver();
     Reply.Blocks answer;
     try {
       answer = trip.call.result();
     } catch (PermacodeException failure) {
+      // The deadline may fall early in a last try, and must not hide what the node said before it.
+      trouble.merge(
+          trip.route.node(),
+          failure.getMessage(),
+          (said, last) -> isCutShort && !said.endsWith(last) ? said + " " + last : last);
       retry(trip, failure);
       return;
     }
@@ -249,7 +255,6 @@ final class Delivery<P extends Parcel> {
     }
     choice.strike(trip.route);
     shardMap.refreshSoon();
-    trouble.put(trip.route.node(), failure.getMessage());
     int failures = trip.failures + 1;
     boolean triedAll = failures >= shardMap.spec.replicas();
     boolean lasting = LASTING.contains(failure.kind());

@@ -1,6 +1,5 @@
 package dev.permacode.server.leader;
 
-import java.util.stream.IntStream;
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
@@ -24,14 +23,18 @@ import dev.permacode.server.legacy.DatedErasures;
 import dev.permacode.server.witness.ErasureFiles;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps the catalog's erasures and the witness's lists the same. An erasure is first a list in the
@@ -61,6 +64,9 @@ public final class ErasureKeeper {
   /** How often {@link #idOf} may have passed on to another id. */
   private static final int MOST_IDS_OF_A_LIST = 64;
 
+  private static final String LACKS_DATED =
+      "The dictionary has lost an erasure by an earlier release, which wrote no list, so any value may be an erased one. Put the newest folders back, or resume it with --erase-again and repeat the erasure.";
+
   private final Office office;
   private final Catalog catalog;
   private final Pulses pulses;
@@ -74,6 +80,9 @@ public final class ErasureKeeper {
 
   /** The lists that a request is carrying out, in its credential's name. */
   private final Set<Long> beingErased = ConcurrentHashMap.newKeySet();
+
+  /** The lists that a node has asked for and that the last read failed on, with the reason. */
+  private final Map<CatalogRequest.ReadList, String> unreadable = new ConcurrentHashMap<>();
 
   /** Whether such a request has failed, and so may have left its list. */
   private volatile boolean hasLeftWork;
@@ -121,8 +130,7 @@ public final class ErasureKeeper {
             "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
       } else if (catalog.state(dictionary).isStopped()
           && lacksDated(spec, witness.otherHistories(false), listing)) {
-        whyNot =
-            "The dictionary has lost an erasure by an earlier release, which wrote no list, so any value may be an erased one. Put the newest folders back, or resume it with --erase-again and repeat the erasure.";
+        whyNot = LACKS_DATED;
       }
       long erasure = catalog.lastErasure(dictionary);
       return new Lease(
@@ -141,9 +149,22 @@ public final class ErasureKeeper {
         List.of(
             passingOn.await(
                 wanted,
-                () -> Frame.encode(ErasureList.class, files.read(wanted.origin(), wanted.id())),
+                () -> Frame.encode(ErasureList.class, readAndNote(wanted)),
                 PermacodeException.unavailable(
                     "The leader has yet to read the list from the witness."))));
+  }
+
+  private ErasureList readAndNote(CatalogRequest.ReadList wanted) {
+    try {
+      ErasureList list = files.read(wanted.origin(), wanted.id());
+      unreadable.remove(wanted);
+      return list;
+    } catch (PermacodeException e) {
+      if (unreadable.put(wanted, e.getMessage()) == null) {
+        LOG.log(Level.WARNING, e.getMessage());
+      }
+      throw e;
+    }
   }
 
   private DictionarySpec specOf(long dictionary) {
@@ -424,8 +445,65 @@ public final class ErasureKeeper {
     return unlisted;
   }
 
-  /** For status: the dictionaries whose erasures a restore could still undo. */
+  /** For status. It asks the witness only if the catalog leaves a doubt. */
   List<String> problems() {
+    return Stream.concat(unwrittenLists().stream(), stoppedDecodes().stream()).toList();
+  }
+
+  /** The dictionaries that lack an erasure, and can't tell which values it hides. */
+  private List<String> stoppedDecodes() {
+    List<String> problems = new ArrayList<>();
+    for (Layout layout : catalog.topology().layouts()) {
+      DictionarySpec spec = layout.spec();
+      if (!unreadable.isEmpty() || whyUnknown(spec, ErasureFiles.Listing.EMPTY).isPresent()) {
+        watch
+            .renewedIfOlder(RECENT, PATIENCE)
+            .filter(ListWatch.Look::isTheClusters)
+            .map(ListWatch.Look::listing)
+            .flatMap(it -> whyUnknown(spec, it).or(() -> whyUnreadable(spec, it)))
+            .ifPresent(why -> problems.add("'%s' decodes nothing. %s".formatted(spec.name(), why)));
+      }
+    }
+    return problems;
+  }
+
+  private Optional<String> whyUnknown(DictionarySpec spec, ErasureFiles.Listing listing) {
+    synchronized (catalog) {
+      if (!catalog.has(spec.id()) || catalog.state(spec.id()).isRestoring()) {
+        return Optional.empty();
+      } else if (!listing.lists(spec.origin()).containsAll(lacked(spec, listing))) {
+        return Optional.of(
+            "It lacks an erasure whose list the witness has lost, so any value may be an erased one. Put the list back into the witness's erasures/, or run 'permacode resume %s --erase-again' and repeat the erasure."
+                .formatted(spec.name()));
+      }
+      return catalog.state(spec.id()).isStopped()
+              && lacksDated(spec, witness.otherHistories(false), listing)
+          ? Optional.of(LACKS_DATED)
+          : Optional.empty();
+    }
+  }
+
+  /** Reads the list again, since the nodes ask no more once they can read it themselves. */
+  private Optional<String> whyUnreadable(DictionarySpec spec, ErasureFiles.Listing listing) {
+    Set<Long> lacked;
+    synchronized (catalog) {
+      lacked = catalog.has(spec.id()) ? lacked(spec, listing) : Set.of();
+    }
+    for (long id : lacked) {
+      CatalogRequest.ReadList list = new CatalogRequest.ReadList(spec.origin(), id);
+      try {
+        if (unreadable.containsKey(list)) {
+          read(list);
+        }
+      } catch (PermacodeException stillUnread) {
+        return Optional.ofNullable(unreadable.get(list));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The dictionaries whose erasures a restore could still undo. */
+  private List<String> unwrittenLists() {
     if (unlistedIn(ErasureFiles.Listing.EMPTY).isEmpty()) {
       return List.of();
     }

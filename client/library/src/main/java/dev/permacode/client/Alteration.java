@@ -43,6 +43,11 @@ final class Alteration {
     boolean lacksLocks = old.rule().strays().length > 0 && old.rule().lockedStrays().isEmpty();
     Rule rule = wanted.isSetLike(old.rule()) && !lacksLocks ? old.rule() : wanted.withId(next);
     boolean audits = rule.kind() != old.rule().kind() && rule.kind() != ValueKind.BYTES;
+    if (rule.kind() == old.rule().kind()
+        && rule.kind() != ValueKind.BYTES
+        && !rule.nulls().containsAll(old.rule().nulls())) {
+      KindAudit.refuseToFreeTwins(old.rule(), rule, opened.snapshot(now));
+    }
     boolean mustBeEmpty =
         !mayLeaveKind && old.rule().kind() != ValueKind.BYTES && rule.kind() != old.rule().kind();
     // The audit can't read erased ids, but their loads have recorded how they were spelled.

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -108,7 +109,10 @@ final class KindAudit {
     }
     if (!rule.hasOneSpelling()) {
       boolean newOnesTell = fits && !isAnyHeldOtherwise(version, checked);
-      refuseTwins(version.under(rule.withNulls(List.of())), newOnesTell ? checked : 0);
+      // Each held spelling of a null id is among the nulls, and has been given up.
+      List<String> givenUp =
+          rule.nulls().stream().filter(it -> kind.canonical(Cells.ofText(it)).isPresent()).toList();
+      refuseTwins(version.under(rule.withNulls(givenUp)), newOnesTell ? checked : 0);
     }
     checked = version.count();
     return rule;
@@ -144,14 +148,44 @@ final class KindAudit {
 
   /** A held string may become a null only if a null has its very spelling. */
   private void refuseIfUnnamedNull(long code, String cell) {
-    boolean mayBeRaw = kind == ValueKind.UUID && cell.length() == Uuids.BYTES;
-    Optional<String> id = mayBeRaw ? Optional.of(Uuids.ofRaw(cell)) : kind.canonical(cell);
+    Optional<String> id = idOf(kind, cell);
     if (id.filter(nullIds::contains).isPresent() && !rule.nulls().contains(Cells.text(cell))) {
       throw refusal(
           ("--as %s would read the string %s (code %d) as the null %s, so its rows would lose their"
                   + " code. To keep it, take that null back with --not-null. If it is no id, name it"
-                  + " with --null in this spelling too, or add the null after this alter.")
+                  + " with --null in this spelling too.")
               .formatted(kind, Cells.show(cell), code, id.get()));
+    }
+  }
+
+  private static Optional<String> idOf(ValueKind kind, String cell) {
+    boolean mayBeRaw = kind == ValueKind.UUID && cell.length() == Uuids.BYTES;
+    return mayBeRaw ? Optional.of(Uuids.ofRaw(cell)) : kind.canonical(cell);
+  }
+
+  /**
+   * For a change that keeps the kind. An id that is held twice got past the audit only with each of
+   * its spellings among the nulls, and without them it would have two codes.
+   */
+  static void refuseToFreeTwins(Rule old, Rule wanted, Snapshot version) {
+    Map<String, List<String>> spellings = new TreeMap<>();
+    for (String text : old.nulls()) {
+      idOf(old.kind(), Cells.ofText(text))
+          .ifPresent(id -> spellings.computeIfAbsent(id, unused -> new ArrayList<>()).add(text));
+    }
+    for (List<String> texts : spellings.values()) {
+      if (texts.size() > 1 && !wanted.nulls().containsAll(texts)) {
+        Strings cells = new Strings();
+        texts.forEach(text -> Cells.add(Cells.ofText(text), cells));
+        Codes codes = version.under(Rule.DEFAULT).find(cells);
+        List<String> held =
+            IntStream.range(0, texts.size()).filter(codes::has).mapToObj(texts::get).toList();
+        if (held.size() > 1 && !wanted.nulls().containsAll(held)) {
+          throw refusal(
+              "%s are one id with several codes, so they must stay nulls."
+                  .formatted(String.join(" and ", held)));
+        }
+      }
     }
   }
 
@@ -292,7 +326,7 @@ final class KindAudit {
                         Cells.show(Cells.of(otherCells, pairs.size())),
                         others.get(pairs.size()))));
     throw refusal(
-        "As %s, %d of the strings in %s would be an id that it holds under another code too: %s%s."
+        "As %s, %d of the strings in %s would be an id that it holds under another code too: %s%s. If such strings are no ids, name each spelling with --null."
             .formatted(
                 kind,
                 twins.get(),

@@ -173,6 +173,41 @@ class KindFitsTest {
     assertThat(junk.latest().find(row).has(0)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "INTEGER, 0, 000",
+    "UUID, 00000000-0000-0000-0000-000000000000, 00000000000000000000000000000000"
+  })
+  void twoSpellingsOfAnIdCanBeGivenUpAsNullsAndMustStaySo(ValueKind kind, String id, String twin) {
+    String other = kind == ValueKind.UUID ? LOWER : "5";
+    Dictionary ids = holding(List.of(id, twin, other));
+    assertThatThrownBy(() -> ids.alter(kind)).hasMessageContainingAll(id, twin, "--null");
+    assertThatThrownBy(() -> ids.alter(rule -> rule.withKind(kind).withNulls(List.of(id))))
+        .hasMessageContaining("--null in this spelling too");
+
+    ids.alter(rule -> rule.withKind(kind).withNulls(List.of(id, twin, "none")));
+
+    assertThat(ids.latest().find(Strings.of(List.of(id, twin))).gaps()).isEqualTo(2);
+    assertThat(ids.latest().find(Strings.of(List.of(other))).has(0)).isTrue();
+    for (List<String> fewer : List.of(List.of(id), List.of(twin), List.<String>of())) {
+      assertThatThrownBy(() -> ids.alter(rule -> rule.withNulls(fewer)))
+          .hasMessageContainingAll(id, twin, "must stay nulls", "unchanged");
+    }
+    assertThat(ids.alter(rule -> rule.withNulls(List.of(id, twin))).nulls()).hasSize(2);
+  }
+
+  @Test
+  void aNullThatIsHeldInOneSpellingCanBeTakenBack() {
+    Dictionary ids = holding(List.of("000", "5"));
+    Strings row = Strings.of(List.of("000"));
+    long code = ids.latest().find(row).get(0);
+    ids.alter(rule -> rule.withKind(ValueKind.INTEGER).withNulls(List.of("0", "000")));
+
+    ids.alter(rule -> rule.withNulls(List.of()));
+
+    assertThat(ids.latest().find(row).get(0)).isEqualTo(code);
+  }
+
   @Test
   void anEarlierShareOfInvalidRowsGivesUpNoHeldString() {
     Fraction all = Fraction.parse("100%");

@@ -76,6 +76,18 @@ final class OwnFilesTest extends Workbench {
   }
 
   @Test
+  void aPatternThatEndsInASlashTakesOnlyFolders() throws Exception {
+    write("day/hour=7/a.txt", "ann\n");
+    write("day/hour=8/b.txt", "bob\n");
+    write("day/rejected.txt", "bot\n");
+    write("more/c.txt", "cy\n");
+    workers.start(1, "--root", "day");
+    workers.start(1, "--root", "more");
+    assertThat(run("load", "day/*/", "--json").json().get("rows").asLong()).isEqualTo(2);
+    assertThat(run("load", "day/*/", "more/*", OWN).json().get("rows").asLong()).isEqualTo(3);
+  }
+
+  @Test
   void theRetryOfAPatternMayNameTheFolderAboveButNoOtherPattern() throws Exception {
     write("ev/hour=7/a.txt", "ann\n");
     write("ev/hour=8/a.txt", "bob\n");

@@ -99,8 +99,10 @@ final class PathOptions {
     NamelessFile copy = paths.contains(STANDARD_STREAM) ? copyStandardInput(scratch) : null;
     String name = standardInputStem + "." + Objects.requireNonNullElse(format, "txt");
     InputFile piped = copy == null ? null : InputFile.piped(name, new LocalFile(copy.path()));
+    List<String> texts = paths.stream().filter(path -> !path.equals(STANDARD_STREAM)).toList();
     return new Opened(
-        new Selection(locations, piped, format, hidden, allowIncomplete).expanded(), copy);
+        new Selection(locations, piped, format, hidden, allowIncomplete).spelled(texts).expanded(),
+        copy);
   }
 
   static List<Location> locationsOf(List<String> paths, Invocation invocation) {

@@ -112,7 +112,8 @@ public record OwnFilesLoad(
     Selection files = coding.selection();
     List<WorkerRequest.OwnPath> paths = new ArrayList<>();
     for (Location given : files.given()) {
-      paths.add(new WorkerRequest.OwnPath(Locations.fullName(given), given.real().toString()));
+      String text = Locations.fullName(given) + (files.onlyFolders().contains(given) ? "/" : "");
+      paths.add(new WorkerRequest.OwnPath(text, given.real().toString()));
     }
     Map<WorkerStatus, WorkerRequest.ReadOwn> parts = new HashMap<>();
     for (WorkerStatus worker : listed) {

@@ -79,7 +79,7 @@ final class OwnPart implements LoadTask.Committer {
     List<Location> paths = pathsOf(request, roots);
     try (FolderOutlet outlet = beginOutput(request, request.part(), paths, roots)) {
 
-      Selection files = selectionOf(request, paths);
+      Selection files = selectionOf(request, paths, roots);
       Coding coding =
           new Coding(
               outlet == null ? files : outlet.asReader(files),
@@ -119,7 +119,7 @@ final class OwnPart implements LoadTask.Committer {
       boolean hasFinished = hasFinished(out, output.request());
       if (hasFinished || output.request().revision().number() > 1) {
         List<InputFile> files =
-            Inputs.ofValuesOrNone(selectionOf(request, paths).readBy(writer), request.part())
+            Inputs.ofValuesOrNone(selectionOf(request, paths, roots).readBy(writer), request.part())
                 .files();
         if (output.request().revision().number() > 1) {
           files.forEach(file -> folders.add(Manifest.folderOf(file.name())));
@@ -138,9 +138,10 @@ final class OwnPart implements LoadTask.Committer {
     }
   }
 
-  private static Selection selectionOf(WorkerRequest.ReadOwn request, List<Location> paths)
-      throws IOException {
+  private static Selection selectionOf(
+      WorkerRequest.ReadOwn request, List<Location> paths, Guard roots) throws IOException {
     return new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete())
+        .spelled(meantHere(request, roots).stream().map(WorkerRequest.OwnPath::given).toList())
         .expanded();
   }
 

@@ -45,6 +45,7 @@ public final class Glob {
   private static final Set<String> NO_ENTRIES = Set.of(".", "..");
 
   private final Location pattern;
+  private final boolean onlyFolders;
   private final Hidden hidden;
 
   /** In order, with their statuses. */
@@ -53,13 +54,15 @@ public final class Glob {
   /** Each comes after those below it, so the first that it looked in is the last. */
   final List<Folder> folders = new ArrayList<>();
 
-  private Glob(Location pattern, Hidden hidden) {
+  private Glob(Location pattern, boolean onlyFolders, Hidden hidden) {
     this.pattern = pattern;
+    this.onlyFolders = onlyFolders;
     this.hidden = hidden;
   }
 
   /** Null if the path is no pattern. What exists as it is spelled stands for itself. */
-  static @Nullable Glob expand(Location path, Hidden hidden) throws IOException {
+  static @Nullable Glob expand(Location path, boolean onlyFolders, Hidden hidden)
+      throws IOException {
     List<String> names = new ArrayList<>();
     Location top = path;
     while (isBelowTheTop(top)) {
@@ -69,7 +72,7 @@ public final class Glob {
     if (names.stream().noneMatch(NamePattern::hasWildcard)) {
       return null;
     }
-    Glob glob = new Glob(path, hidden);
+    Glob glob = new Glob(path, onlyFolders, hidden);
     glob.lookIn(top, names.stream().map(NamePattern::of).toList());
     return glob;
   }
@@ -107,7 +110,9 @@ public final class Glob {
     for (var entry : entries.entrySet()) {
       String name = entry.getKey();
       Location.Status status = entry.getValue();
-      if (next.admits(name) && !isPassedOver(name, status, rest, isAnOutput)) {
+      if (next.admits(name)
+          && !(onlyFolders && status.kind() == Location.Kind.FILE)
+          && !isPassedOver(name, status, rest, isAnOutput)) {
         FileNames.checkDecoded(folder, name);
         // A link that leads nowhere may be a folder's. As a match, it is refused as a PATH is.
         if (below.isEmpty() || status.kind() == Location.Kind.OTHER) {

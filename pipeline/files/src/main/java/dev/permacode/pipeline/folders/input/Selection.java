@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Which files a task is to read.
  *
  * @param given the PATHs, of which some may be patterns
+ * @param onlyFolders those of them that ended in a slash. As patterns, they match no files.
  * @param paths the files and folders that those stood for when they were last {@link #expanded}
  * @param globs what each pattern saw then. One with no match is among the paths as it is.
  * @param piped a copy of standard input, if that is read too
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Selection(
     List<Location> given,
+    Set<Location> onlyFolders,
     List<Location> paths,
     List<Glob> globs,
     @Nullable InputFile piped,
@@ -42,7 +45,7 @@ public record Selection(
       @Nullable String format,
       Hidden hidden,
       boolean allowIncomplete) {
-    this(paths, paths, List.of(), piped, format, hidden, allowIncomplete, "");
+    this(paths, Set.of(), paths, List.of(), piped, format, hidden, allowIncomplete, "");
   }
 
   /** With what its patterns match now. */
@@ -50,13 +53,30 @@ public record Selection(
     List<Location> all = new ArrayList<>();
     List<Glob> patterns = new ArrayList<>();
     for (Location path : given) {
-      Glob glob = Glob.expand(path, hidden);
+      Glob glob = Glob.expand(path, onlyFolders.contains(path), hidden);
       if (glob != null) {
         patterns.add(glob);
       }
       all.addAll(glob == null || glob.matches.isEmpty() ? List.of(path) : glob.matches.keySet());
     }
-    return new Selection(given, all, patterns, piped, format, hidden, allowIncomplete, reader);
+    return new Selection(
+        given, onlyFolders, all, patterns, piped, format, hidden, allowIncomplete, reader);
+  }
+
+  /**
+   * Takes from the PATHs' texts what a location doesn't keep: a last slash.
+   *
+   * @param texts one for each of {@link #given}
+   */
+  public Selection spelled(List<String> texts) {
+    Set<Location> folders = new HashSet<>(given);
+    for (int i = 0; i < given.size(); i++) {
+      if (!texts.get(i).endsWith("/") && !texts.get(i).endsWith("/.")) {
+        folders.remove(given.get(i));
+      }
+    }
+    return new Selection(
+        given, folders, paths, globs, piped, format, hidden, allowIncomplete, reader);
   }
 
   /** The paths that patterns have found, with the statuses that they were listed with. */
@@ -85,6 +105,7 @@ public record Selection(
     List<Glob> kept = globs.stream().filter(glob -> !some.contains(glob.pattern())).toList();
     return new Selection(
         except(given, some),
+        onlyFolders,
         except(paths, some),
         kept,
         piped,
@@ -99,7 +120,8 @@ public record Selection(
   }
 
   public Selection readBy(String request) {
-    return new Selection(given, paths, globs, piped, format, hidden, allowIncomplete, request);
+    return new Selection(
+        given, onlyFolders, paths, globs, piped, format, hidden, allowIncomplete, request);
   }
 
   /** Stands for these PATHs and options, whatever the files hold. */

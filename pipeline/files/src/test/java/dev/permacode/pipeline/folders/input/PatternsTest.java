@@ -52,6 +52,7 @@ final class PatternsTest {
   private Selection select(String pattern, Hidden hidden, boolean allowIncomplete)
       throws IOException {
     return new Selection(List.of(top.resolve(pattern)), null, null, hidden, allowIncomplete)
+        .spelled(List.of(pattern))
         .expanded();
   }
 
@@ -81,6 +82,14 @@ final class PatternsTest {
     assertThat(matches("h={1,9}*")).containsExactly("h={1,9}*");
     assertThatThrownBy(() -> matches("**/a.csv")).hasMessageContaining("not supported");
     assertThatThrownBy(() -> read("h=2/*.tsv")).hasMessageContainingAll("*.tsv", "no such file");
+  }
+
+  @Test
+  void aLastSlashLeavesOutTheFiles() throws Exception {
+    put("t/h=1/in/a.csv", "t/h=2/in", "t/h=3.csv", "u/a.csv");
+    assertThat(matches("t/*/")).containsExactly("t/h=1", "t/h=2");
+    assertThat(matches("t/*/in/")).containsExactly("t/h=1/in");
+    assertThatThrownBy(() -> read("u/*/")).hasMessageContaining("no such file");
   }
 
   @ParameterizedTest

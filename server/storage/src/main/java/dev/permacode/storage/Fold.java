@@ -154,6 +154,7 @@ final class Fold {
 
   private void publish(OldLevel level) {
     indexes.publish(level);
+    indexes.writeSpareOutline(shard);
     LOG.log(
         Level.INFO,
         "Folded the index of shard {0} of ''{1}'': {2} strings in {3} slices.",

@@ -1,6 +1,7 @@
 package dev.permacode.storage;
 
 import dev.permacode.storage.index.IndexRun;
+import dev.permacode.storage.index.LevelOutline;
 import dev.permacode.storage.index.OldLevel;
 import dev.permacode.storage.index.Outline.Boundary;
 import dev.permacode.storage.index.RunScan;
@@ -42,6 +43,10 @@ record IndexParts(Optional<OldLevel> level, List<IndexRun> young) {
     return level.isPresent() && !level.get().isWhole();
   }
 
+  boolean lacksASpareOutline() {
+    return level.filter(OldLevel::lacksASpareOutline).isPresent();
+  }
+
   /** The last end of a stretch at or before a rank, or else the shard's start. */
   Boundary boundaryUpTo(long rank) {
     if (rank < endOfLevel().rank()) {
@@ -75,7 +80,7 @@ record IndexParts(Optional<OldLevel> level, List<IndexRun> young) {
 
   /** Reads all of it against its sums. */
   void check() {
-    level.ifPresent(it -> it.outline().check());
+    level.ifPresent(it -> it.outlines().forEach(LevelOutline::check));
     runs().forEach(RunScan::check);
   }
 }

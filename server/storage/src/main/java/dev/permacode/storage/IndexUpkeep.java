@@ -80,6 +80,7 @@ public final class IndexUpkeep {
       return unfinished
           || indexes.hasNews
           || holdings.shards().stream().anyMatch(LostSlices::canRebuild)
+          || holdings.shards().stream().anyMatch(shard -> shard.index.parts().lacksASpareOutline())
           || !holdings.shards().stream().allMatch(shard -> shard.index.endsWith(shard.chain()));
     }
     return !failed
@@ -117,6 +118,7 @@ public final class IndexUpkeep {
       indexes.measure();
       indexes.reading(() -> holdings.shards().forEach(indexes.lostSlices::rebuild));
       var _ = inFiles(shard -> building(shard, pace), threads, Integer.MAX_VALUE);
+      indexes.reading(() -> holdings.shards().forEach(indexes::writeSpareOutline));
       Set<IndexFile> wasteful = wastefulFiles();
       unfinished = inFiles(shard -> merging(shard, wasteful, pace), threads, 2 * threads);
       ended = true;

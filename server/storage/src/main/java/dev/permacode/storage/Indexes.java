@@ -56,10 +56,10 @@ final class Indexes {
   /** More than an entry ever takes. */
   static final int BYTES_PER_ENTRY = 5;
 
-  /** A batch of a full slice's takes up to 64 MB of heap, and less beside a cache under 512 MB. */
+  /** A batch of a full slice's takes up to 64 MB of heap, and less beside a cache under 1 GB. */
   private static final int BATCHES_PER_SLICE = 16;
 
-  private static final int CACHE_PER_SORTED_ENTRY = 128;
+  private static final int CACHE_PER_SORTED_ENTRY = 256;
   private static final int LEAST_BATCH = 1 << 9;
 
   final LostSlices lostSlices;
@@ -289,9 +289,23 @@ final class Indexes {
     publish(level.slices());
   }
 
+  /** Writes a second copy of the outline of the shard's level, if that lacks one. */
+  void writeSpareOutline(ShardHolding shard) {
+    OldLevel level = shard.index.parts().level().orElse(null);
+    if (level != null && level.lacksASpareOutline()) {
+      try (IndexFileWriter file = newFile(level.outline().file().size(), Priority.UPKEEP)) {
+        LevelOutline spare = level.outline().copyTo(file);
+        publish(spare, index -> index.addSpare(spare));
+      }
+    }
+  }
+
   private synchronized void publish(LevelOutline outline, Consumer<ShardIndex> adding) {
     holdings.find(outline.shard()).ifPresent(shard -> adding.accept(shard.index));
     mayHaveUnusedFiles |= files.add(outline.file());
+    if (closed) {
+      close();
+    }
   }
 
   /** Takes in finished runs. The files of those that fit nowhere will be deleted. */
@@ -312,7 +326,7 @@ final class Indexes {
   private Stream<LevelOutline> outlines() {
     return holdings.shards().stream()
         .flatMap(shard -> shard.index.parts().level().stream())
-        .map(OldLevel::outline);
+        .flatMap(level -> level.outlines().stream());
   }
 
   /** Each file, with the bytes of it that are in use. */

@@ -84,7 +84,8 @@ final class LostSlices {
     IndexRun slice;
     try (IndexFileWriter scratch = newFile(2 * entries)) {
       SliceSorter sorter =
-          new SliceSorter(scratch, shard.shard(), slicing, level.end(), indexes.batchFor(entries));
+          new SliceSorter(
+              scratch, shard.shard(), slicing, level.end(), indexes.batchFor(entries / 4));
       new Gathering(ranks, slicing, number, sorter).readAll(level.outline());
       sorter.endInput();
       try (IndexFileWriter file = newFile(entries)) {

@@ -178,11 +178,17 @@ final class ShardIndex {
     parts = new IndexParts(parts.level(), List.copyOf(changed));
   }
 
-  /** Takes a level that was found on the disk, unless it has one. It comes before any run. */
+  /** Takes an outline that was found on the disk, the newest first and before any run. */
   synchronized void addFound(LevelOutline outline) {
     if (parts.level().isEmpty()) {
       parts = new IndexParts(Optional.of(new OldLevel(outline)), List.of());
+    } else {
+      addSpare(outline);
     }
+  }
+
+  synchronized void addSpare(LevelOutline outline) {
+    parts = new IndexParts(parts.level().map(level -> level.withSpare(outline)), parts.young());
   }
 
   /** Returns the parts that the next level is to replace. */
@@ -217,8 +223,11 @@ final class ShardIndex {
 
   /** Forgets what is damaged, and all that can't be used or built again without it. */
   synchronized void drop(DamagedRun damage) {
-    boolean inOutline = parts.level().filter(level -> damage.concerns(level.outline())).isPresent();
-    keepOnly(inOutline ? IndexParts.NONE : parts.without(damage::concerns));
+    Optional<OldLevel> level = parts.level().flatMap(it -> it.withoutOutline(damage::concerns));
+    keepOnly(
+        level.isPresent() == parts.level().isPresent()
+            ? new IndexParts(level, parts.young()).without(damage::concerns)
+            : IndexParts.NONE);
   }
 
   private void keepOnly(IndexParts kept) {

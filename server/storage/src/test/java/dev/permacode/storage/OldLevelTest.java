@@ -72,6 +72,10 @@ class OldLevelTest {
     return level().slice(number).file().orElseThrow().name();
   }
 
+  private List<String> outlineFiles() {
+    return level().outlines().stream().map(outline -> outline.file().name()).toList();
+  }
+
   private List<String> indexFiles() {
     return replica.disk.list().stream().filter(name -> name.contains(IndexFile.SUFFIX)).toList();
   }
@@ -119,11 +123,11 @@ class OldLevelTest {
 
   private void loseASlice(Random random) {
     if (parts().level().isPresent()) {
-      String outline = level().outline().file().name();
+      List<String> outlines = outlineFiles();
       replica.disk.delete(fileOfSlice(random.nextInt(level().slices().size())));
       replica.restart();
       replica.index();
-      assertThat(level().outline().file().name()).isEqualTo(outline);
+      assertThat(outlineFiles()).hasSameElementsAs(outlines);
       assertThat(level().isWhole()).isTrue();
     }
   }
@@ -137,7 +141,7 @@ class OldLevelTest {
     assertThat(parts().young()).isEmpty();
     assertThat(level().slices()).hasSize(4).allMatch(slice -> slice.shareOfKeys() == 0.25);
     List<String> folded = indexFiles();
-    assertThat(folded).hasSize(5).doesNotContainAnyElementsOf(young);
+    assertThat(folded).hasSize(6).doesNotContainAnyElementsOf(young);
     replica.restart();
     assertFindsAll();
     replica.index();
@@ -256,6 +260,20 @@ class OldLevelTest {
   }
 
   @Test
+  void aLostOutlineIsCopiedFromItsSpare() {
+    load(20_000, 20_000);
+    fold(10_000);
+    List<String> slices = IntStream.range(0, 4).mapToObj(this::fileOfSlice).toList();
+    for (int round = 0; round < 3; round++) {
+      replica.disk.delete(outlineFiles().getFirst());
+      replica.restart();
+      assertThat(bytesReadBy(replica::index)).isLessThan(10_000);
+      assertFindsAll();
+      assertThat(indexFiles()).containsAll(slices).hasSize(6);
+    }
+  }
+
+  @Test
   void aFullDiskStopsAFoldAndIsSearchedWithoutItsLostSlice() {
     load(1000, 1000);
     replica.index();
@@ -323,6 +341,8 @@ class OldLevelTest {
   void noFlippedBitInAStoredOutlineOrSliceMakesAMiss(boolean inOutline, boolean underChecksum) {
     load(20, 600);
     fold(400);
+    // Searches use the outline that a restart finds first.
+    replica.restart();
     String file = inOutline ? level().outline().file().name() : fileOfSlice(1);
     List<String> folded = indexFiles();
     byte[] sound = replica.disk.bytesOf(file);
@@ -366,7 +386,7 @@ class OldLevelTest {
     for (int bit = 0; bit < 4000; bit += bit < 512 ? 1 : 11) {
       replica.disk.beforeWrite = _ -> {};
       replica.index();
-      // The files are the scratch, two slices and the outline.
+      // The files are the scratch, two slices, the outline and its spare.
       int chosen = bit;
       int[] writes = {0};
       replica.disk.beforeWrite =
@@ -376,7 +396,7 @@ class OldLevelTest {
             }
           };
       replica.holdings.indexUpkeep().folds().runOne(FoldPolicy.early(400), _ -> true, _ -> {});
-      refusals += writes[0] > 4 ? 1 : 0;
+      refusals += writes[0] > 5 ? 1 : 0;
       assertThat(parts().young()).isEmpty();
       assertFindsAll();
       indexFiles().forEach(replica.disk::delete);

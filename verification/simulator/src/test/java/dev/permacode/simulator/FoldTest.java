@@ -24,6 +24,7 @@ class FoldTest {
   private static final int CHECKED_BYTES = 508;
   private static final int STRINGS = 20;
   private static final int SLICES = 4;
+  private static final int OUTLINES = 2;
   private static final Duration UNTIL_FOLDED = Duration.ofSeconds(15);
   private static final Duration NEVER = Duration.ofDays(1);
 
@@ -123,12 +124,14 @@ class FoldTest {
   @Test
   void foldsLeaveEachNodeOneLevel() {
     long[] first = loadAndFold(STRINGS);
-    assertThat(scene.cluster.hosts()).allMatch(host -> indexFiles(host).size() == SLICES + 1);
+    assertThat(scene.cluster.hosts())
+        .allMatch(host -> indexFiles(host).size() == SLICES + OUTLINES);
     long[] second = loadAndFold(STRINGS + 8);
-    assertThat(scene.cluster.hosts()).allMatch(host -> indexFiles(host).size() == SLICES + 1);
+    assertThat(scene.cluster.hosts())
+        .allMatch(host -> indexFiles(host).size() == SLICES + OUTLINES);
     long[] third = loadAndFold(3 * STRINGS);
     List<String> files = indexFiles(scene.host(0));
-    assertThat(files).hasSize(2 * SLICES + 1);
+    assertThat(files).hasSize(2 * SLICES + OUTLINES);
     assertThat(loadAndFold(3 * STRINGS)).isEqualTo(third).startsWith(second).startsWith(first);
     assertThat(indexFiles(scene.host(0))).isEqualTo(files);
   }
@@ -159,7 +162,8 @@ class FoldTest {
     long[] codes = loadAndFold(STRINGS + 8);
     scene.awaitStatus(ClusterStatus::ready);
     assertThat(loadAndFold(STRINGS + 8)).isEqualTo(codes);
-    assertThat(scene.cluster.hosts()).allMatch(host -> indexFiles(host).size() == SLICES + 1);
+    assertThat(scene.cluster.hosts())
+        .allMatch(host -> indexFiles(host).size() == SLICES + OUTLINES);
     return left[0] < 0;
   }
 
@@ -210,6 +214,6 @@ class FoldTest {
         });
     restartEachWithoutASlice();
     assertThat(load(STRINGS)).isEqualTo(codes);
-    assertThat(indexFiles(scene.host(0))).hasSize(SLICES);
+    assertThat(indexFiles(scene.host(0))).hasSize(SLICES + OUTLINES - 1);
   }
 }

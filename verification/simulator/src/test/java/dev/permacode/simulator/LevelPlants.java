@@ -12,7 +12,7 @@ final class LevelPlants {
               "R4 a level's outline is let out unchecked",
               "test FoldTest aBitFlipsAsTheOutlineIsWritten",
               new Edit("storage.index.LevelBuilder", "() -> requireSound(written)", "() -> {}"),
-              new Edit("storage.index.OldLevel", "outline.requireChecked();", "")),
+              new Edit("storage.index.LevelOutline", "else if (!checked)", "else if (false)")),
           new Plant(
               "R4 an outline's pages are read unchecked",
               "test FoldTest bothSearchesWouldReadOneBadPageOfTheOutline",

@@ -7,6 +7,7 @@ import dev.permacode.records.StoredLevel;
 import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.index.Outline.Boundary;
 import dev.permacode.storage.index.Outline.Cell;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -66,6 +67,25 @@ public final class LevelOutline {
 
   public IndexFile file() {
     return fences.file();
+  }
+
+  boolean isCopyOf(LevelOutline other) {
+    return end().equals(other.end())
+        && header.outlineSum() == other.header.outlineSum()
+        && Arrays.equals(header.sliceSums(), other.header.sliceSums());
+  }
+
+  /** Writes it to another file, and finishes that. */
+  public LevelOutline copyTo(IndexFileWriter file) {
+    requireChecked();
+    for (WordTable table : tables()) {
+      WordTable.Writer writer = new WordTable.Writer(file, table.salt());
+      table.forEach(writer::add);
+      writer.finish();
+    }
+    LevelOutline copy = new LevelOutline(header, file.file());
+    file.finishOutline(copy, copy::check);
+    return copy;
   }
 
   List<WordTable> tables() {

@@ -6,31 +6,46 @@ import dev.permacode.storage.index.Outline.Boundary;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The index of a large shard's first ranks. It is cut by hash into <em>slices</em>, so a key asks
  * one run however many strings there are. A slice's entries name the stretches of the {@link
- * LevelOutline}. A level that has lost a slice proves no miss until that is built again. Immutable.
+ * LevelOutline}. A level that has lost a slice proves no miss until that is built again. The
+ * outline is small, and only all of the strings could bring it back, so it is kept twice.
+ * Immutable.
  */
 public final class OldLevel {
+
+  /** Copies of one outline. Searches use the first. */
+  private final List<LevelOutline> outlines;
 
   private final LevelOutline outline;
   private final @Nullable IndexRun[] slices;
 
   /** With none of its slices yet. */
   public OldLevel(LevelOutline outline) {
-    this(outline, new IndexRun[outline.header.sliceSums().length]);
+    this(List.of(outline), new IndexRun[outline.header.sliceSums().length]);
   }
 
-  private OldLevel(LevelOutline outline, @Nullable IndexRun[] slices) {
-    this.outline = outline;
+  private OldLevel(List<LevelOutline> outlines, @Nullable IndexRun[] slices) {
+    this.outlines = outlines;
+    this.outline = outlines.getFirst();
     this.slices = slices;
   }
 
   public LevelOutline outline() {
     return outline;
+  }
+
+  public List<LevelOutline> outlines() {
+    return outlines;
+  }
+
+  public boolean lacksASpareOutline() {
+    return outlines.size() == 1;
   }
 
   public Boundary end() {
@@ -98,13 +113,26 @@ public final class OldLevel {
         more[run.sliceNumber()] = run;
       }
     }
-    return new OldLevel(outline, more);
+    return new OldLevel(outlines, more);
+  }
+
+  /** With this outline too, if it is the spare that it lacks. */
+  public OldLevel withSpare(LevelOutline other) {
+    return lacksASpareOutline() && other.isCopyOf(outline)
+        ? new OldLevel(List.of(outline, other), slices)
+        : this;
+  }
+
+  /** Nothing, if that was its only outline. */
+  public Optional<OldLevel> withoutOutline(Predicate<LevelOutline> lost) {
+    List<LevelOutline> left = outlines.stream().filter(lost.negate()).toList();
+    return left.isEmpty() ? Optional.empty() : Optional.of(new OldLevel(left, slices));
   }
 
   public OldLevel without(Predicate<IndexRun> lost) {
     @Nullable IndexRun[] fewer = slices.clone();
     slices().stream().filter(lost).forEach(slice -> fewer[slice.sliceNumber()] = null);
-    return new OldLevel(outline, fewer);
+    return new OldLevel(outlines, fewer);
   }
 
   /** Throws unless every part is there, and is as it was built from the strings (R4). */

@@ -24,8 +24,8 @@ public final class SliceSorter {
   private static final int PAGES_AHEAD = 1 << 15;
 
   private static final class Pile {
-    final Pairs entries = new Pairs();
     final List<IndexRun> sorted = new ArrayList<>();
+    Pairs entries = new Pairs();
     long sum;
   }
 
@@ -78,17 +78,15 @@ public final class SliceSorter {
   }
 
   private void spill() {
-    Pairs sorting = new Pairs();
     for (int slice = 0; slice < piles.length; slice++) {
       Pile pile = piles[slice];
       int count = pile.entries.count();
       if (count > 0) {
-        // Or each pile would keep a sort's spare arrays.
-        System.arraycopy(pile.entries.array(), 0, sorting.extend(count), 0, count);
         RunWriter writer = new RunWriter(scratch, Target.STRETCH, count, stretches);
-        writer.drain(sorting);
+        writer.drain(pile.entries);
         pile.sorted.add(writer.finishSlice(shard, placeOf(slice), end.digest(), pile.sum));
-        pile.entries.clear();
+        // A large segment gives whole batches to one pile after another, so none keeps its arrays.
+        pile.entries = new Pairs();
         pile.sum = 0;
       }
     }

@@ -111,7 +111,7 @@ public final class OldLevels extends Check {
 
   /**
    * What keeps the host from having, for the first dictionary's shard, one whole level of at least
-   * so many strings, and no slice of another.
+   * so many strings with both of its outlines, and nothing of another.
    */
   public List<String> undone(Host host, int shard, long leastStrings) {
     List<StoredLevel> levels = new ArrayList<>();
@@ -131,7 +131,8 @@ public final class OldLevels extends Check {
       }
     }
     boolean done =
-        levels.size() == 1
+        levels.size() == 2
+            && levels.getFirst().outlineSum() == levels.getLast().outlineSum()
             && levels.getFirst().count() >= leastStrings
             && slices.size() == levels.getFirst().sliceSums().length
             && slices.stream().allMatch(run -> isSliceOf(levels.getFirst(), run));

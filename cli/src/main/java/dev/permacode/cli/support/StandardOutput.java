@@ -8,10 +8,13 @@ import dev.permacode.pipeline.dataset.NamedMark;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
+import dev.permacode.pipeline.folders.output.Forgetting;
 import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a task's one file to standard output. */
@@ -19,6 +22,11 @@ public record StandardOutput(Caller caller, ProgressLine progress) implements Ou
   @Override
   public boolean isStream() {
     return true;
+  }
+
+  @Override
+  public void checkNotForgotten(Set<Location> folders) throws IOException {
+    Forgetting.checkNoneEmptied(folders);
   }
 
   @Override

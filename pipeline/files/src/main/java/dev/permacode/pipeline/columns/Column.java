@@ -8,9 +8,9 @@ import dev.permacode.formats.Input;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
+import dev.permacode.pipeline.dataset.FileRecord;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.OutputPlan;
-import dev.permacode.pipeline.folders.input.Listed;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ public record Column(InputFile file, Input input) {
 
   /** An output has no lines above its rows, and its manifest knows if it is a list of codes. */
   private static Input open(InputFile file, @Nullable String name, ReadOptions options) {
-    Listed listed = file.listed();
+    FileRecord listed = file.listed();
     if (file.real() == null) {
       return Formats.open(file.source(), name, options);
     } else if (listed == null) {
@@ -73,8 +73,8 @@ public record Column(InputFile file, Input input) {
     }
     boolean listsCodes =
         !Formats.hasColumns(file.name())
-            && listed.manifest().origin() != null
-            && listed.manifest().codeColumnsOf(listed.name()).isEmpty();
+            && listed.origin() != null
+            && listed.codeColumns().isEmpty();
     return Formats.openOrPartition(
         file.source(), listsCodes ? null : name, options.fromFirstLine());
   }

@@ -3,8 +3,8 @@ package dev.permacode.pipeline.columns;
 import dev.permacode.core.MarkSeals;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Batches;
+import dev.permacode.pipeline.dataset.FileRecord;
 import dev.permacode.pipeline.dataset.NamedMark;
-import dev.permacode.pipeline.folders.input.Listed;
 import java.util.List;
 import java.util.Map;
 
@@ -14,9 +14,8 @@ final class CopiedMarks {
 
   /** Whether the file's manifest gives that column the mark that the file has for it. */
   static boolean isListed(Column table, String name, NamedMark origin) {
-    Listed listed = table.file().listed();
-    return listed != null
-        && origin.equals(listed.manifest().codeColumnsOf(listed.name()).get(name));
+    FileRecord listed = table.file().listed();
+    return listed != null && origin.equals(listed.codeColumns().get(name));
   }
 
   /** By the footer and the manifest alone. */

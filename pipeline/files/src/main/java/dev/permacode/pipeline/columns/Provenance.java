@@ -8,12 +8,10 @@ import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.dataset.FileRecord;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.NamedMark;
-import dev.permacode.pipeline.folders.input.Listed;
-import dev.permacode.pipeline.folders.manifest.Manifest;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,12 +75,11 @@ public final class Provenance {
 
   /** Adds to the origins, and returns them. An empty bitmap has none. */
   public static Origins ofBitmaps(List<InputFile> files, Origins origins) {
-    Set<Manifest> told = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<NamedMark> told = new HashSet<>();
     for (InputFile file : files) {
-      Manifest manifest = file.listed() == null ? null : file.listed().manifest();
-      NamedMark origin = manifest == null ? null : manifest.origin();
+      NamedMark origin = file.listed() == null ? null : file.listed().origin();
       if (origin != null
-          ? told.add(manifest)
+          ? told.add(origin)
           : !origins.hasUnknown() && BitmapFormat.count(file.source()) > 0) {
         origins.add(origin, file.source().name());
       }
@@ -105,12 +102,11 @@ public final class Provenance {
     for (String name : column.input().marks().keySet()) {
       columns.put(name, new NamedMark("", Mark.latest(marksInside(column, name)).orElseThrow()));
     }
-    Listed listed = column.file().listed();
+    FileRecord listed = column.file().listed();
     if (listed != null) {
       // The manifest knows the dictionary's name, but a file may have been put in its file's place.
       listed
-          .manifest()
-          .codeColumnsOf(listed.name())
+          .codeColumns()
           .forEach(
               (name, origin) ->
                   columns.merge(
@@ -127,9 +123,9 @@ public final class Provenance {
   static @Nullable NamedMark originOf(Column column) {
     Map<String, NamedMark> columns = codeColumnsOf(column);
     String name = column.input().columnName();
-    Listed listed = column.file().listed();
+    FileRecord listed = column.file().listed();
     if (listed != null && columns.isEmpty() && !Formats.hasColumns(column.fileName())) {
-      return listed.manifest().origin();
+      return listed.origin();
     }
     return name == null ? null : columns.get(name);
   }

@@ -9,7 +9,7 @@ import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.dataset.InputFile;
-import dev.permacode.pipeline.folders.input.Inputs;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -66,7 +66,7 @@ public final class BitmapTables {
     origins = Provenance.ofTablesOfBitmaps(columns);
     filter = new RowFilter(inputs.files(), question, merging);
     List<InputFile> candidates = inputs.files().stream().filter(filter::foldersAllow).toList();
-    var _ = new Inputs(inputs.selection(), candidates, inputs.folders()).checked();
+    var _ = inputs.with(candidates).checked();
     sections = Parallel.map(columns, this::neededOf).stream().flatMap(List::stream).toList();
   }
 

@@ -25,8 +25,8 @@ public final class Groupings {
   /** A job that did not group shares no name with one that did. */
   public void add(List<InputFile> bitmaps) {
     for (InputFile file : bitmaps) {
-      Listed listed = file.listed();
-      if (listed != null && !BitmapFormat.stem(listed.name()).equals(GroupName.ALL)) {
+      if (file.listed() instanceof Listed listed
+          && !BitmapFormat.stem(listed.name()).equals(GroupName.ALL)) {
         Job job = listed.manifest().job();
         String holder = file.source().name();
         job.by()

@@ -37,9 +37,8 @@ record MadeFrom(String folder, String id, long revision, int files, String diges
                 .thenComparingLong(Output::revision));
     Map<Location, String> realFolders = new HashMap<>();
     for (InputFile file : files) {
-      Listed listed = file.listed();
       Location real = file.real();
-      if (listed != null) {
+      if (file.listed() instanceof Listed listed) {
         if (!realFolders.containsKey(listed.folder())) {
           realFolders.put(listed.folder(), listed.folder().real().toString());
         }
@@ -69,11 +68,8 @@ record MadeFrom(String folder, String id, long revision, int files, String diges
 
   /** A file with no checksum in a manifest goes by its time, which spares reading all of it. */
   private static String lineOf(String name, InputFile file) {
-    Listed listed = file.listed();
-    Manifest.Entry entry = listed == null ? null : listed.manifest().files().get(name);
-    Manifest.Content content = entry == null ? null : entry.content();
-    Object stamp =
-        content == null ? file.source().firstSeen().changed().toEpochMilli() : content.crc32c();
+    String checksum = file.listed() == null ? null : file.listed().checksum();
+    Object stamp = checksum == null ? file.source().firstSeen().changed().toEpochMilli() : checksum;
     return name + "\t" + file.source().sizeBytes() + "\t" + stamp + "\n";
   }
 

@@ -3,7 +3,6 @@ package dev.permacode.pipeline.dataset;
 import dev.permacode.client.Mark;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.SpareCores;
-import dev.permacode.pipeline.folders.manifest.Manifest;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -51,7 +50,7 @@ public record Draft(
     return new Written(
         place.name(),
         tally.bytes,
-        Manifest.Content.checksumText(tally.checksum),
+        FileRecord.checksumText(tally.checksum),
         tally.rows,
         inputFingerprint.getAsLong());
   }

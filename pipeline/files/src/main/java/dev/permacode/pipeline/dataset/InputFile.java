@@ -1,7 +1,6 @@
 package dev.permacode.pipeline.dataset;
 
 import dev.permacode.formats.Source;
-import dev.permacode.pipeline.folders.input.Listed;
 import dev.permacode.store.Location;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name relative to the PATH that it was found by. Its output takes this name.
  * @param real where it really is, or null for a copy of standard input
- * @param listed what a manifest says of it, if any does
+ * @param listed what its dataset says of it, if anything
  */
 public record InputFile(
-    String name, Source source, @Nullable Location real, @Nullable Listed listed) {
+    String name, Source source, @Nullable Location real, @Nullable FileRecord listed) {
 
   /** The name says what format it has. */
   public static InputFile piped(String name, Location copy) {

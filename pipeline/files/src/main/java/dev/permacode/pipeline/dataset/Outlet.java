@@ -1,8 +1,6 @@
 package dev.permacode.pipeline.dataset;
 
 import dev.permacode.formats.SpareCores;
-import dev.permacode.pipeline.folders.input.Inputs;
-import dev.permacode.pipeline.folders.output.Forgetting;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.Set;
@@ -19,9 +17,7 @@ public interface Outlet {
   default void checkApart(Inputs inputs) throws IOException {}
 
   /** Refuses input folders that have no rows only because {@code forget} was run on them. */
-  default void checkNotForgotten(Set<Location> folders) throws IOException {
-    Forgetting.checkNoneEmptied(folders);
-  }
+  default void checkNotForgotten(Set<Location> folders) throws IOException {}
 
   /** Refuses now whatever is known to stand in the plan's way. */
   Output open(OutputPlan plan, SpareCores cores) throws IOException;

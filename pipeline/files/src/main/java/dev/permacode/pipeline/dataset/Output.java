@@ -52,8 +52,11 @@ public interface Output extends Closeable {
   void write(@Nullable Mark mark, List<NamedMark> also, Contents contents)
       throws IOException, InterruptedException;
 
-  /** For a file that another process is to write. Each try takes its own. Only a folder has any. */
-  default Draft newDraft(int file) {
+  /**
+   * For a file that another process is to write, with codes of these origins. Each try takes its
+   * own.
+   */
+  default Draft newDraft(int file, List<NamedMark> origins) {
     throw new UnsupportedOperationException();
   }
 

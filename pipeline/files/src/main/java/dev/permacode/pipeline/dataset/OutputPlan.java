@@ -3,8 +3,6 @@ package dev.permacode.pipeline.dataset;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
-import dev.permacode.pipeline.folders.input.Inputs;
-import dev.permacode.pipeline.folders.manifest.Manifest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,15 +67,6 @@ public record OutputPlan(Job job, @Nullable Inputs sharedOut, List<File> files) 
       return isOfWholeFile()
           ? file.source().fingerprint()
           : Objects.requireNonNull(input).fingerprintOfColumn();
-    }
-
-    public Manifest.Input given(long content) {
-      boolean whole = layout != Layout.NEW_COLUMN_ONLY;
-      return new Manifest.Input(
-          Objects.toString(file.real(), ""),
-          file.source().sizeBytes(),
-          whole,
-          Job.digest(Stream.concat(request.stream(), Stream.of(Long.toString(content))).toList()));
     }
   }
 

@@ -8,10 +8,10 @@ import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.dataset.DatasetSource;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.OutputPlan;
-import dev.permacode.pipeline.folders.input.Inputs;
-import dev.permacode.pipeline.folders.input.Selection;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -23,7 +23,7 @@ import java.util.function.IntFunction;
  * @param layout of the outputs, if there are any
  */
 public record Coding(
-    Selection selection,
+    DatasetSource source,
     List<Target> targets,
     Reading reading,
     Framing framing,
@@ -38,7 +38,7 @@ public record Coding(
   String options() throws IOException, InterruptedException {
     Object columnsKept =
         layout == Layout.WITHOUT_ORIGINALS ? layout : layout == Layout.NEW_COLUMN_ONLY;
-    return Target.addTo(Job.digestOf(reading, framing, selection.format(), columnsKept), targets);
+    return Target.addTo(Job.digestOf(reading, framing, source.format(), columnsKept), targets);
   }
 
   /**

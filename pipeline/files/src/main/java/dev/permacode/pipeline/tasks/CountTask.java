@@ -18,8 +18,9 @@ import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.Respellings;
 import dev.permacode.pipeline.counts.TableGrouping;
 import dev.permacode.pipeline.counts.Unions;
+import dev.permacode.pipeline.dataset.DatasetSource;
 import dev.permacode.pipeline.dataset.InputFile;
-import dev.permacode.pipeline.folders.input.Inputs;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.folders.input.Portions;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.support.Parallel;
@@ -53,14 +54,14 @@ public final class CountTask {
 
   /** With a null column, of our own tables. */
   public static Task<Answer> inTables(
-      Selection selection,
+      DatasetSource source,
       @Nullable String column,
       Question question,
       List<String> by,
       Merging merging) {
     return means -> {
       FutileQuestions.refuse(question, by, merging);
-      Inputs inputs = Inputs.ofCodes(selection);
+      Inputs inputs = source.codes();
       BitmapTables tables = new BitmapTables(inputs, column, question, merging);
       var _ = tables.origins().merge(merging.assumeSame());
       GroupKeys keys = new GroupKeys(tables.files(), by, ReadOptions.DEFAULT, merging);
@@ -112,7 +113,7 @@ public final class CountTask {
     Unions unions = new Unions(memoryBytes, dictionary);
     Origins origins = new Origins("codes");
     for (Selection portion : Portions.of(selection, memoryBytes / MEMORY_FOR_EACH_FILE)) {
-      Inputs inputs = Inputs.ofCodes(portion);
+      Inputs inputs = portion.codes();
       if (inputs.files().stream().anyMatch(file -> BitmapColumn.isParquet(file.source()))) {
         return null;
       }

@@ -22,13 +22,13 @@ import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.counts.TableGrouping;
+import dev.permacode.pipeline.dataset.DatasetSource;
 import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
-import dev.permacode.pipeline.folders.input.Inputs;
-import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * @param bitmapsAs the ending of the files that bitmaps become, or null for plain text
  */
 public record DecodeTask(
-    Selection selection,
+    DatasetSource source,
     List<Target> targets,
     ReadOptions options,
     Merging merging,
@@ -67,14 +67,14 @@ public record DecodeTask(
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
     FutileQuestions.refuse(question, List.of(), merging);
-    Inputs inputs = Inputs.ofCodes(selection);
-    if (selection.allowIncomplete()) {
+    Inputs inputs = source.codes();
+    if (source.allowIncomplete()) {
       inputs.requireFiles();
     }
     Target target = targets.getFirst();
     List<Snapshot> snapshots = Target.pin(targets, version);
     String digest =
-        Job.digestOf(target.column(), options.framing(), selection.format(), layout, bitmapsAs);
+        Job.digestOf(target.column(), options.framing(), source.format(), layout, bitmapsAs);
     Job job = Job.read("decode", target.dictionary().get(), Target.addTo(digest, targets));
     LongAdder rows = new LongAdder();
     boolean isTable =

@@ -5,12 +5,12 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -42,7 +42,7 @@ public record EncodeTask(
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
-    Inputs inputs = Inputs.ofValues(coding.selection(), Part.WHOLE);
+    Inputs inputs = coding.source().values(Part.WHOLE);
     outlet.checkApart(inputs);
     List<Snapshot> snapshots =
         Target.pin(coding.targets(), it -> version.apply(it).reading(coding.reading()));

@@ -16,8 +16,8 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Rule;
 import dev.permacode.formats.Batches;
 import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,7 +57,7 @@ public record EraseTask(Coding coding, Until until, Duration purgeWithin)
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
-    Inputs inputs = Inputs.ofValues(coding.selection(), Part.WHOLE);
+    Inputs inputs = coding.source().values(Part.WHOLE);
     Dictionary dictionary = coding.target().dictionary().get();
     Snapshot latest = dictionary.latest();
     // After a restore the latest version may read by an older rule, which knows fewer spellings.

@@ -3,8 +3,8 @@ package dev.permacode.pipeline.tasks;
 import dev.permacode.client.Import;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.PairSection;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import java.io.IOException;
 import java.util.List;
 
@@ -42,7 +42,7 @@ public record ImportTask(
 
   @Override
   public Import.Result run(Means means) throws IOException, InterruptedException {
-    Inputs inputs = Inputs.ofValues(coding.selection(), Part.WHOLE);
+    Inputs inputs = coding.source().values(Part.WHOLE);
     try (Import pairs = coding.target().dictionary().get().beginImport(coding.reading())) {
       List<Column> values = coding.open(inputs, _ -> pairs.rule().kind()).getFirst();
       List<Column> codes = coding.openCodes(inputs, codeColumn);

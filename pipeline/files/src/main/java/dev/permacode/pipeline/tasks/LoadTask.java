@@ -13,13 +13,13 @@ import dev.permacode.core.env.PhaseLog;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.NamedMark;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.support.Background;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.StepListener;
@@ -287,9 +287,7 @@ public record LoadTask(
   private Inputs listInputs() throws IOException, InterruptedException {
     Part reader = split ? Part.WHOLE : part;
     Inputs table =
-        terms.allowsEmpty()
-            ? Inputs.ofValuesOrNone(coding.selection(), reader)
-            : Inputs.ofValues(coding.selection(), reader);
+        terms.allowsEmpty() ? coding.source().valuesOrNone(reader) : coding.source().values(reader);
     if (outlet != null) {
       outlet.checkApart(table);
     }

@@ -7,11 +7,11 @@ import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.columns.Decoding;
 import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import java.io.IOException;
 import java.util.List;
@@ -26,7 +26,7 @@ public record MarkBitmapsTask(Selection selection, Target target, Outlet outlet)
     implements Task<MarkTask.Result> {
   @Override
   public MarkTask.Result run(Means means) throws IOException, InterruptedException {
-    Inputs inputs = Inputs.ofCodes(selection).requireFiles();
+    Inputs inputs = selection.codes().requireFiles();
     outlet.checkApart(inputs);
     List<InputFile> bitmaps = inputs.checked();
     for (InputFile file : bitmaps) {

@@ -9,11 +9,11 @@ import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
 import dev.permacode.pipeline.columns.Pass;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
-import dev.permacode.pipeline.folders.input.Inputs;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +33,7 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
-    Inputs inputs = Inputs.ofCodes(coding.selection()).requireFiles();
+    Inputs inputs = coding.source().codes().requireFiles();
     outlet.checkApart(inputs);
     Dictionary dictionary = coding.target().dictionary().get();
     Snapshot snapshot = dictionary.latest().reading(coding.reading());

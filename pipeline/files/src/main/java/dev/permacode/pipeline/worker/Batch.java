@@ -13,9 +13,8 @@ import dev.permacode.formats.SomeSections;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.dataset.FileRecord;
 import dev.permacode.pipeline.dataset.InputFile;
-import dev.permacode.pipeline.folders.input.Listed;
-import dev.permacode.pipeline.folders.manifest.Manifest;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.pipeline.tasks.Target;
@@ -23,7 +22,6 @@ import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,33 +63,22 @@ record Batch(
     }
   }
 
-  /**
-   * An {@link InputFile}, as it travels.
-   *
-   * @param manifest that lists it, less the other files
-   */
+  /** An {@link InputFile}, as it travels. */
   record File(
       String name,
       String path,
       String label,
       Location.Status seen,
-      @Nullable Manifest manifest,
-      String listedAs) {
+      FileRecord.@Nullable Stated listed) {
     static File of(InputFile file) {
       Source source = file.source();
-      Listed listed = file.listed();
+      FileRecord listed = file.listed();
       return new File(
           file.name(),
           Locations.fullName(source.location()),
           source.name(),
           source.firstSeen(),
-          listed == null ? null : manifestOfOnly(listed),
-          listed == null ? "" : listed.name());
-    }
-
-    private static Manifest manifestOfOnly(Listed file) {
-      Manifest whole = file.manifest();
-      return whole.with(whole.place(), whole.files().subMap(file.name(), file.name() + "\0"));
+          listed == null ? null : FileRecord.Stated.of(listed));
     }
 
     static List<InputFile> locate(List<File> files, Guard roots)
@@ -103,12 +90,8 @@ record Batch(
       Location location = roots.locate(path);
       Source source = new Source(location, label, seen);
       source.checkUnchanged();
-      Location folder = Objects.requireNonNull(location.parent());
-      return new InputFile(
-          name,
-          source,
-          location.real(),
-          manifest == null ? null : new Listed(folder, manifest, listedAs));
+
+      return new InputFile(name, source, location.real(), listed);
     }
   }
 

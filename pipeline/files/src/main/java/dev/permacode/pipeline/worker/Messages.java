@@ -1,8 +1,6 @@
 package dev.permacode.pipeline.worker;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.pipeline.folders.manifest.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -25,11 +23,7 @@ final class Messages {
           .enable(
               DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
               DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .addMixIn(Manifest.Place.class, Named.class)
           .build();
-
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-  private interface Named {}
 
   /**
    * A request, with the worker that it is meant for (R10), its job, its number in that, and the

@@ -109,7 +109,8 @@ public record OwnFilesLoad(
   private Map<WorkerStatus, WorkerRequest.ReadOwn> partsOf(
       List<WorkerStatus> listed, List<Batch.Subject> targets, Set<String> folders)
       throws IOException {
-    Selection files = coding.selection();
+    // Only folders can be workers' own.
+    Selection files = (Selection) coding.source();
     List<WorkerRequest.OwnPath> paths = new ArrayList<>();
     for (Location given : files.given()) {
       String text = Locations.fullName(given) + (files.onlyFolders().contains(given) ? "/" : "");

@@ -7,7 +7,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.folders.input.Unfinished;
 import dev.permacode.pipeline.folders.manifest.Manifest;
@@ -119,8 +118,7 @@ final class OwnPart implements LoadTask.Committer {
       boolean hasFinished = hasFinished(out, output.request());
       if (hasFinished || output.request().revision().number() > 1) {
         List<InputFile> files =
-            Inputs.ofValuesOrNone(selectionOf(request, paths, roots).readBy(writer), request.part())
-                .files();
+            selectionOf(request, paths, roots).readBy(writer).valuesOrNone(request.part()).files();
         if (output.request().revision().number() > 1) {
           files.forEach(file -> folders.add(Manifest.folderOf(file.name())));
         }

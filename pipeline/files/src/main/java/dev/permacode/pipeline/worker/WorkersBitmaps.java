@@ -3,7 +3,8 @@ package dev.permacode.pipeline.worker;
 import dev.permacode.core.env.Spool;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.counts.PartialSets;
-import dev.permacode.pipeline.folders.input.Inputs;
+import dev.permacode.pipeline.dataset.DatasetSource;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.BitmapInput;
@@ -17,16 +18,16 @@ import java.util.function.Supplier;
 /**
  * Has workers make the bitmaps of their batches of these PATHs. The command joins and writes them.
  */
-public record WorkersBitmaps(Workers workers, Selection selection) implements BitmapTask.Readers {
+public record WorkersBitmaps(Workers workers, DatasetSource source) implements BitmapTask.Readers {
   @Override
   public List<Supplier<byte[]>> read(
       List<Column> files, BitmapInput input, Spool spool, StepListener progress)
       throws IOException, InterruptedException {
-    try (Team team = workers.teamFor(selection.paths())) {
+    try (Team team = workers.teamFor(source.paths())) {
       return new SharedFiles(team, files, false, progress)
           .gather(
               spool,
-              batch -> new WorkerRequest.ReadBitmaps(batch, input, selection.allowIncomplete()));
+              batch -> new WorkerRequest.ReadBitmaps(batch, input, source.allowIncomplete()));
     }
   }
 

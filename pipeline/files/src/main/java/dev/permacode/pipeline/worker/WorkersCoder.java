@@ -233,7 +233,7 @@ final class WorkersCoder implements Coder {
                 new WorkerRequest.Outputs(
                     origins,
                     batches.get(number).files().stream()
-                        .map(out::newDraft)
+                        .map(file -> out.newDraft(file, origins))
                         .map(WorkerRequest.DraftPlace::of)
                         .toList());
             // A second try reads the file again, and so needs no other worker.

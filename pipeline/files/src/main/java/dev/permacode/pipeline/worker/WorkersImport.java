@@ -25,7 +25,7 @@ public record WorkersImport(Workers workers, Coding coding, String codeColumn)
     List<Batch.Subject> targets = Batch.Subject.of(coding.targets());
     List<ValueKind> kinds = List.of(into.rule().kind());
     boolean exact = coding.asIs() || coding.reading().exact();
-    try (Team team = workers.teamFor(coding.selection().paths());
+    try (Team team = workers.teamFor(coding.source().paths());
         Spool spool = means.newSpool()) {
       List<Supplier<byte[]>> blocks =
           new SharedFiles(team, values, false, means.progress())

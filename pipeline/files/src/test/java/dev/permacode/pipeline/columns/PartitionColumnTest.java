@@ -8,7 +8,6 @@ import dev.permacode.formats.Batches;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.store.LocalFile;
 import java.nio.file.Files;
@@ -23,8 +22,7 @@ final class PartitionColumnTest {
 
   private int rows(String text, String... columns) throws Exception {
     Files.writeString(Files.createDirectories(folder.resolve("day=1")).resolve("a.tsv"), text);
-    List<InputFile> files =
-        Inputs.ofValues(Selection.of(new LocalFile(folder)), Part.WHOLE).files();
+    List<InputFile> files = Selection.of(new LocalFile(folder)).values(Part.WHOLE).files();
     Column first =
         Column.openEach(files, List.of(columns), _ -> ReadOptions.DEFAULT).getFirst().getFirst();
     int rows = 0;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.security.Limits;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
@@ -94,7 +93,7 @@ final class GuardTest {
     Files.createDirectory(folder.resolve("lake/_permacode/open"));
     Guard guard = guard("lake/team=x", Limits.NONE, 0);
     Location root = guard.locate(folder + "/lake/team=x");
-    assertThat(Inputs.ofValues(Selection.of(root), Part.WHOLE).files()).hasSize(1);
+    assertThat(Selection.of(root).values(Part.WHOLE).files()).hasSize(1);
 
     Files.createSymbolicLink(folder.resolve("lake/team=x/b.txt"), record);
     assertThatThrownBy(root.resolve("b.txt")::open).hasMessageContaining("--root");

@@ -39,7 +39,7 @@ public final class Portions {
     if (cut.portions.size() == 1 || whole.piped() != null) {
       return List.of(whole);
     }
-    Inputs.checkPatterns(whole, true);
+    FolderSearch.checkPatterns(whole, true);
     return cut.portions.stream()
         .map(
             paths ->

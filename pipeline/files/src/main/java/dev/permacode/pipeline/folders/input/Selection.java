@@ -1,11 +1,12 @@
 package dev.permacode.pipeline.folders.input;
 
+import dev.permacode.pipeline.dataset.DatasetSource;
 import dev.permacode.pipeline.dataset.InputFile;
-import dev.permacode.pipeline.dataset.Job;
+import dev.permacode.pipeline.dataset.Inputs;
+import dev.permacode.pipeline.dataset.Part;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +38,8 @@ public record Selection(
     @Nullable String format,
     Hidden hidden,
     boolean allowIncomplete,
-    String reader) {
+    String reader)
+    implements DatasetSource {
 
   public Selection(
       List<Location> paths,
@@ -46,6 +48,21 @@ public record Selection(
       Hidden hidden,
       boolean allowIncomplete) {
     this(paths, Set.of(), paths, List.of(), piped, format, hidden, allowIncomplete, "");
+  }
+
+  @Override
+  public Inputs values(Part part) throws IOException {
+    return FolderSearch.ofValues(this, part);
+  }
+
+  @Override
+  public Inputs valuesOrNone(Part part) throws IOException {
+    return FolderSearch.ofValuesOrNone(this, part);
+  }
+
+  @Override
+  public Inputs codes() throws IOException {
+    return FolderSearch.ofCodes(this);
   }
 
   /** With what its patterns match now. */
@@ -122,20 +139,6 @@ public record Selection(
   public Selection readBy(String request) {
     return new Selection(
         given, onlyFolders, paths, globs, piped, format, hidden, allowIncomplete, request);
-  }
-
-  /** Stands for these PATHs and options, whatever the files hold. */
-  public String digest(@Nullable Object... options) throws IOException {
-    return digestOf(paths, options);
-  }
-
-  private static String digestOf(List<Location> paths, @Nullable Object... options)
-      throws IOException {
-    List<String> words = new ArrayList<>(Arrays.stream(options).map(String::valueOf).toList());
-    for (Location path : paths) {
-      words.add(path.real().toString());
-    }
-    return Job.digest(words);
   }
 
   public static Selection of(Location... paths) {

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.client.Mark;
+import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.NamedMark;
+import dev.permacode.pipeline.dataset.OutputPlan;
 import dev.permacode.pipeline.dataset.Part;
 import dev.permacode.pipeline.support.Json;
 import dev.permacode.store.Location;
@@ -24,7 +26,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,11 +88,7 @@ public record Manifest(
   public record Entry(long bytes, Map<String, NamedMark> codeColumns, @Nullable Content content) {}
 
   /** What tells a file from any other of its size. */
-  public record Content(String crc32c, long rows, Optional<Input> input) {
-    public static String checksumText(CRC32C checksum) {
-      return HexFormat.of().toHexDigits((int) checksum.getValue());
-    }
-  }
+  public record Content(String crc32c, long rows, Optional<Input> input) {}
 
   /**
    * The file that an output was made from.
@@ -99,7 +96,16 @@ public record Manifest(
    * @param path a real one, or empty for standard input
    * @param whole whether the fingerprint is of all of it, or only of the coded column
    */
-  public record Input(String path, long bytes, boolean whole, String fingerprint) {}
+  public record Input(String path, long bytes, boolean whole, String fingerprint) {
+    public static Input of(OutputPlan.Fingerprint made, long content) {
+      return new Input(
+          Objects.toString(made.file().real(), ""),
+          made.file().source().sizeBytes(),
+          made.layout() != Layout.NEW_COLUMN_ONLY,
+          Job.digest(
+              Stream.concat(made.request().stream(), Stream.of(Long.toString(content))).toList()));
+    }
+  }
 
   /** The layout of docs/storage-format.md. The fields from {@code standing} on are format 1's. */
   @JsonInclude(JsonInclude.Include.NON_ABSENT)

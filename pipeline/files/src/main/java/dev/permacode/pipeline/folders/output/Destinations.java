@@ -157,7 +157,9 @@ final class Destinations {
     Integer index = folder.files.get(name);
     return index == null
         ? null
-        : plan.fingerprintOf(index).map(input -> input.given(input.ofContent())).orElse(null);
+        : plan.fingerprintOf(index)
+            .map(input -> Manifest.Input.of(input, input.ofContent()))
+            .orElse(null);
   }
 
   /** The one input of that file, if it has just one. */

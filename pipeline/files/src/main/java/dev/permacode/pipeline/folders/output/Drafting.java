@@ -2,6 +2,7 @@ package dev.permacode.pipeline.folders.output;
 
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.dataset.Audiences;
 import dev.permacode.pipeline.dataset.Draft;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.Output;

@@ -11,13 +11,13 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
 import dev.permacode.pipeline.folders.input.FileNames;
 import dev.permacode.pipeline.folders.input.Floors;
 import dev.permacode.pipeline.folders.input.Hidden;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.folders.input.Unfinished;
 import dev.permacode.pipeline.folders.manifest.LogEntry;
@@ -332,7 +332,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   @Override
   public void checkNotForgotten(Set<Location> folders) throws IOException {
     try {
-      Outlet.super.checkNotForgotten(folders);
+      Forgetting.checkNoneEmptied(folders);
     } catch (PermacodeException e) {
       // No retry can pass, so readers are to go on with the last run's files, if there was one.
       if (!top.manifestFiles().isEmpty()) {
@@ -371,7 +371,7 @@ public final class FolderOutlet implements Outlet, Closeable {
       }
       if (!FileNames.isPlain(target.name())
           && file.listed() == null
-          && inputs.selection().hidden() != Hidden.READ) {
+          && !(inputs.source() instanceof Selection chosen && chosen.hidden() == Hidden.READ)) {
         throw PermacodeException.invalid(
             "The output of %s would have a name that readers pass over.".formatted(source)
                 + " Rename the file, or add --hidden read.");

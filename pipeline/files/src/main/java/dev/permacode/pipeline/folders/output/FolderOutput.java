@@ -5,7 +5,9 @@ import static dev.permacode.pipeline.folders.output.OutputRequest.Option.OVERWRI
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.dataset.Audiences;
 import dev.permacode.pipeline.dataset.Draft;
+import dev.permacode.pipeline.dataset.EarlyDrafts;
 import dev.permacode.pipeline.dataset.NamedMark;
 import dev.permacode.pipeline.dataset.Output;
 import dev.permacode.pipeline.dataset.OutputPlan;
@@ -265,7 +267,7 @@ final class FolderOutput implements Output {
   }
 
   @Override
-  public Draft newDraft(int file) {
+  public Draft newDraft(int file, List<NamedMark> origins) {
     return drafting.newDraft(file);
   }
 
@@ -307,7 +309,8 @@ final class FolderOutput implements Output {
         new Manifest.Content(
             draft.checksum(),
             draft.rows(),
-            plan.fingerprintOf(index).map(input -> input.given(draft.inputFingerprint())));
+            plan.fingerprintOf(index)
+                .map(input -> Manifest.Input.of(input, draft.inputFingerprint())));
     return new Manifest.Entry(draft.bytes(), Map.copyOf(columns), content);
   }
 

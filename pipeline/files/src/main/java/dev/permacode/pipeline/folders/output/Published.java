@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.folders.output;
 
+import dev.permacode.pipeline.dataset.FileRecord;
 import dev.permacode.pipeline.folders.manifest.LogEntry;
 import dev.permacode.pipeline.folders.manifest.Manifest;
 import dev.permacode.pipeline.folders.manifest.OutputFolder;
@@ -81,7 +82,7 @@ final class Published {
   static String checksumOf(byte[] bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
-    return Manifest.Content.checksumText(checksum);
+    return FileRecord.checksumText(checksum);
   }
 
   /** Empty if the file has gone. */
@@ -92,6 +93,6 @@ final class Published {
     } catch (NoSuchFileException | FileReplacedException gone) {
       return "";
     }
-    return Manifest.Content.checksumText(checksum);
+    return FileRecord.checksumText(checksum);
   }
 }

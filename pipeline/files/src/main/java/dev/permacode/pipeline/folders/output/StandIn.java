@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.OutputPlan;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.manifest.Manifest;
 import dev.permacode.pipeline.folders.manifest.Note;
 import dev.permacode.pipeline.folders.manifest.OutputFolder;

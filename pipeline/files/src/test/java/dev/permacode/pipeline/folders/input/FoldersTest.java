@@ -47,12 +47,12 @@ final class FoldersTest {
   private List<String> find(Hidden hidden, String format, String... paths) throws IOException {
     Selection selection =
         new Selection(Stream.of(paths).map(this::at).toList(), null, format, hidden, false);
-    return Inputs.ofValues(selection, Part.WHOLE).files().stream().map(InputFile::name).toList();
+    return selection.values(Part.WHOLE).files().stream().map(InputFile::name).toList();
   }
 
   private List<String> findWhatThereIs(String path) throws IOException {
     Selection selection = new Selection(List.of(at(path)), null, null, Hidden.REFUSE, true);
-    return Inputs.ofValues(selection, Part.WHOLE).files().stream().map(InputFile::name).toList();
+    return selection.values(Part.WHOLE).files().stream().map(InputFile::name).toList();
   }
 
   private void bitmap(String text, String out) throws Exception {

@@ -110,7 +110,7 @@ final class OnePictureTest {
   }
 
   private static List<InputFile> read(Selection selection) throws IOException {
-    return Inputs.ofValues(selection, Part.WHOLE).files();
+    return selection.values(Part.WHOLE).files();
   }
 
   /** Once the store has made its first such answer, and before the reader has it. */
@@ -167,8 +167,8 @@ final class OnePictureTest {
   @Test
   void anHourThatIsAllInStagingIsNotEmpty() throws Exception {
     put("t/_SUCCESS", "t/_temporary/0/task/hour=7/a.csv");
-    assertThat(Inputs.ofValuesOrNone(select("t/hour=6"), Part.WHOLE).files()).isEmpty();
-    assertThatThrownBy(() -> Inputs.ofValuesOrNone(select("t/hour=7"), Part.WHOLE))
+    assertThat(select("t/hour=6").valuesOrNone(Part.WHOLE).files()).isEmpty();
+    assertThatThrownBy(() -> select("t/hour=7").valuesOrNone(Part.WHOLE))
         .hasMessageContaining("still arriving");
   }
 
@@ -177,11 +177,11 @@ final class OnePictureTest {
     put("t/hour=6/_SUCCESS", "t/hour=7/_temporary/0/part-0.csv");
     put("u/_SUCCESS", "u/_temporary/0/task/hour=7/part-0.csv");
     for (String pattern : List.of("t/hour=*/part-*", "t/hour=7/part-*", "u/hour=*/part-*")) {
-      assertThatThrownBy(() -> Inputs.ofValuesOrNone(select(pattern), Part.WHOLE), pattern)
+      assertThatThrownBy(() -> select(pattern).valuesOrNone(Part.WHOLE), pattern)
           .hasMessageContaining("still arriving");
     }
     for (String pattern : List.of("t/hour=[56]/part-*", "t/hour=8/part-*", "u/hour=6/part-*")) {
-      assertThat(Inputs.ofValuesOrNone(select(pattern), Part.WHOLE).files()).isEmpty();
+      assertThat(select(pattern).valuesOrNone(Part.WHOLE).files()).isEmpty();
     }
 
     put("t/hour=8/part-0.csv");
@@ -194,7 +194,7 @@ final class OnePictureTest {
     put("t/day=1/hour=23/part-0.csv", "t/_temporary/0/task/day=2/hour=7/part-0.csv");
     put("t/day=2/hour=6/part-0.csv", "t/_SUCCESS");
     assertThat(read(select("t/day=*/hour=23/part-*"))).hasSize(1);
-    assertThat(Inputs.ofValuesOrNone(select("t/day=2/hour=9*"), Part.WHOLE).files()).isEmpty();
+    assertThat(select("t/day=2/hour=9*").valuesOrNone(Part.WHOLE).files()).isEmpty();
     for (String pattern : List.of("t/day=*/hour=*/part-*", "t/day=2/hour=[67]")) {
       assertThatThrownBy(() -> read(select(pattern)), pattern).hasMessageContaining("hour=7");
     }
@@ -232,7 +232,7 @@ final class OnePictureTest {
   void aPatternDoesNotPassOverAJobThatHasClosedNoFileYet() throws Exception {
     put("t/hour=7/part-0.csv", "t/hour=7/_SUCCESS", "t/hour=8/_temporary/0/.part-0.csv.crc");
     for (String pattern : List.of("t/hour=*/part-*", "t/hour=8/part-*")) {
-      assertThatThrownBy(() -> Inputs.ofValuesOrNone(select(pattern), Part.WHOLE), pattern)
+      assertThatThrownBy(() -> select(pattern).valuesOrNone(Part.WHOLE), pattern)
           .hasMessageContaining("hour=8/_temporary shows");
     }
     assertThat(read(select("t/hour=[67]/part-*"))).hasSize(1);
@@ -311,8 +311,8 @@ final class OnePictureTest {
     put("in/7/a.csv", "in/7/_temporary/0/b.csv", "in/8/a.csv");
     direct.resolve("in/7/a.csv").delete();
     direct.resolve("in/7/_temporary/0/b.csv").delete();
-    assertThat(Inputs.ofCodes(select("in/*")).files()).hasSize(1);
-    assertThat(Inputs.ofCodes(select("in")).files()).hasSize(1);
+    assertThat(select("in/*").codes().files()).hasSize(1);
+    assertThat(select("in").codes().files()).hasSize(1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class OtherWritersTest {
   }
 
   private Inputs find(String... paths) throws IOException {
-    return Inputs.ofCodes(
+    return FolderSearch.ofCodes(
         Selection.of(
             Stream.of(paths)
                 .map(path -> new LocalFile(folder.resolve(path)))

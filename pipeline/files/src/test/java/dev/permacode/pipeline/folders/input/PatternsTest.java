@@ -67,7 +67,7 @@ final class PatternsTest {
   }
 
   private static List<InputFile> read(Selection selection) throws IOException {
-    return Inputs.ofValues(selection, Part.WHOLE).files();
+    return selection.values(Part.WHOLE).files();
   }
 
   @Test
@@ -169,9 +169,7 @@ final class PatternsTest {
   void aFailureAboveIsSeenFromAFolderWithNoMatch() throws Exception {
     put("t/day=2/hour=0/a.csv", "t/_FAILED");
     assertThatThrownBy(
-            () ->
-                Inputs.ofValuesOrNone(
-                    select("t/day=2/hour=1*/*", Hidden.REFUSE, false), Part.WHOLE))
+            () -> select("t/day=2/hour=1*/*", Hidden.REFUSE, false).valuesOrNone(Part.WHOLE))
         .hasMessageContaining("_FAILED");
   }
 
@@ -179,11 +177,11 @@ final class PatternsTest {
   void aFolderWithNoCodesIsRefused() throws Exception {
     put("t/7/a.roaring", "t/7/b.roaring", "t/8/.a.roaring.crc", "t/9/b.roaring", "t/9/c.roaring");
     for (String path : List.of("t/8", "t/*", "t/*/*", "t/*/a.roaring")) {
-      assertThatThrownBy(() -> Inputs.ofCodes(select(path, Hidden.REFUSE, false)), path)
+      assertThatThrownBy(() -> select(path, Hidden.REFUSE, false).codes(), path)
           .hasMessageContaining("8 is incomplete");
     }
-    assertThat(Inputs.ofCodes(select("t/[79]/a.roaring", Hidden.REFUSE, false)).files()).hasSize(1);
-    assertThat(Inputs.ofCodes(select("t/*/a.roaring", Hidden.REFUSE, true)).files()).hasSize(1);
+    assertThat(select("t/[79]/a.roaring", Hidden.REFUSE, false).codes().files()).hasSize(1);
+    assertThat(select("t/*/a.roaring", Hidden.REFUSE, true).codes().files()).hasSize(1);
     assertThat(read("t/*/a.roaring")).hasSize(1);
   }
 

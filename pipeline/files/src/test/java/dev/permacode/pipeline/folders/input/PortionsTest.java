@@ -35,7 +35,7 @@ final class PortionsTest {
   private static List<String> filesOf(List<Selection> portions) throws IOException {
     List<String> names = new ArrayList<>();
     for (Selection portion : portions) {
-      Inputs.ofCodes(portion).files().forEach(file -> names.add(file.source().name()));
+      portion.codes().files().forEach(file -> names.add(file.source().name()));
     }
     return names;
   }

@@ -16,7 +16,6 @@ import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.Outlet;
 import dev.permacode.pipeline.dataset.OutputPlan;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.folders.manifest.OutputFolder;
 import dev.permacode.pipeline.support.StepListener;
@@ -261,7 +260,7 @@ final class BitmapFoldersTest {
 
   private List<Long> countByName(Synonyms synonyms) throws Exception {
     Unions unions = new Unions(64 << 20, new SoleDictionary());
-    unions.add(Inputs.ofCodes(select("days")).files().stream().map(InputFile::source).toList());
+    unions.add(select("days").codes().files().stream().map(InputFile::source).toList());
     return unions.countByName(synonyms).stream().map(Unions.Named::count).toList();
   }
 

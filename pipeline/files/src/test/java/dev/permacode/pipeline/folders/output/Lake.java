@@ -9,7 +9,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Output;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.folders.manifest.Note;
 import dev.permacode.pipeline.folders.manifest.OutputFolder;
@@ -287,7 +286,7 @@ final class Lake {
   /** What {@code bitmap} would read. It fails if that would be refused. */
   List<Row> read(String top) throws IOException {
     List<Row> rows = new ArrayList<>();
-    for (InputFile file : Inputs.ofCodes(Selection.of(at(top))).files()) {
+    for (InputFile file : Selection.of(at(top)).codes().files()) {
       if (file.listed() != null && !file.listed().matches(file.source())) {
         throw PermacodeException.invalid(file.name() + " was changed.");
       }

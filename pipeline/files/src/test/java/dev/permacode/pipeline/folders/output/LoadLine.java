@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.client.Mark;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.OutputPlan;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.folders.manifest.Revision;
 import dev.permacode.store.Audience;
@@ -146,7 +146,7 @@ record LoadLine(
   }
 
   Inputs inputs(int part) throws IOException {
-    return Inputs.ofCodes(Selection.of(land(part)));
+    return Selection.of(land(part)).codes();
   }
 
   List<Row> rowsOf(int part) {

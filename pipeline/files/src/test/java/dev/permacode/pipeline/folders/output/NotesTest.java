@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.SystemScheduler;
-import dev.permacode.pipeline.folders.input.Inputs;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.store.Audience;
 import java.io.IOException;
@@ -18,7 +17,7 @@ import org.junit.jupiter.api.Test;
  */
 final class OutputPatternsTest extends OneLake {
   private List<InputFile> read(String path) throws IOException {
-    return Inputs.ofCodes(Selection.of(lake.at(path)).expanded()).files();
+    return Selection.of(lake.at(path)).expanded().codes().files();
   }
 
   private void assertOnlyThePatternSees(String pattern, String onlyMatch, String said)
@@ -76,8 +75,7 @@ final class OutputPatternsTest extends OneLake {
     delete("out/tue/");
     assertThat(lake.at("out/tue/.b.txt.crc").create(Audience.EVERYONE, new byte[1])).isTrue();
     Selection all = Selection.of(lake.at("out/*/*.txt")).expanded();
-    assertThatThrownBy(() -> Inputs.ofValues(all, Part.WHOLE))
-        .hasMessageContaining("tue is missing");
+    assertThatThrownBy(() -> all.values(Part.WHOLE)).hasMessageContaining("tue is missing");
     assertThat(forgetting.deleted(lake.at("out/tue"))).isPositive();
     assertThat(read("out/*/*.txt")).hasSize(1);
   }

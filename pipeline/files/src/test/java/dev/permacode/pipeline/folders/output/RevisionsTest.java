@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.dataset.Output;
-import dev.permacode.pipeline.folders.input.Inputs;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.folders.manifest.Revision;
 import dev.permacode.store.Location;
@@ -125,10 +124,10 @@ final class RevisionsTest extends OneLake {
     load("a --out out/hour=2");
     load("a --revision 2 --out out/hour=3");
     Selection glob = Selection.of(lake.at("out/hour=1/a.txt"), lake.at("out/hour=2/a.txt"));
-    assertThatThrownBy(() -> Inputs.ofCodes(glob)).hasMessageContaining("hour=3/a.r2.txt");
+    assertThatThrownBy(() -> glob.codes()).hasMessageContaining("hour=3/a.r2.txt");
     // Leaving out a sound hour too shows that the PATHs were chosen.
     load("a --out out/hour=4");
-    assertThat(Inputs.ofCodes(glob).files()).hasSize(2);
+    assertThat(glob.codes().files()).hasSize(2);
   }
 
   @Test
@@ -136,14 +135,12 @@ final class RevisionsTest extends OneLake {
     load("01-10 01-11 01-10-ads 01-11-ads --id first --append");
     load("02-10 02-10-ads --id second --append --revision 2");
     assertThatThrownBy(
-            () ->
-                Inputs.ofCodes(
-                    Selection.of(lake.at("out/01-10-ads.txt"), lake.at("out/01-11-ads.txt"))))
+            () -> Selection.of(lake.at("out/01-10-ads.txt"), lake.at("out/01-11-ads.txt")).codes())
         .hasMessageContaining("02-10-ads.r2");
     load("01-10 01-11 --id first --append --out plain");
     load("02-10 --id second --append --revision 2 --out plain");
     Selection day = Selection.of(lake.at("plain/01-10.txt"), lake.at("plain/01-11.txt"));
-    assertThatThrownBy(() -> Inputs.ofCodes(day)).hasMessageContaining("02-10.r2.txt");
+    assertThatThrownBy(() -> day.codes()).hasMessageContaining("02-10.r2.txt");
   }
 
   @Test

@@ -1,7 +1,5 @@
-package dev.permacode.pipeline.folders.output;
+package dev.permacode.pipeline.dataset;
 
-import dev.permacode.pipeline.dataset.InputFile;
-import dev.permacode.pipeline.dataset.OutputPlan;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
@@ -15,14 +13,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Who may read each of a run's files: the strictest mode of those that it is made from. */
-final class Audiences {
+public final class Audiences {
   private final OutputPlan plan;
   private final Map<Location, Audience> byInput;
 
   /** By identity, as all of a summary's files share one long list. */
   private final IdentityHashMap<List<InputFile>, Audience> byInputs = new IdentityHashMap<>();
 
-  Audiences(OutputPlan plan) throws IOException {
+  public Audiences(OutputPlan plan) throws IOException {
     this.plan = plan;
     Set<Location> inputs = new LinkedHashSet<>();
     for (OutputPlan.File file : plan.files()) {
@@ -38,16 +36,16 @@ final class Audiences {
     return inputs.stream().flatMap(input -> Stream.ofNullable(input.real()));
   }
 
-  Audience of(int file) {
+  public Audience of(int file) {
     return Objects.requireNonNull(byInputs.get(plan.files().get(file).from()));
   }
 
   /** For what tells of all the files. */
-  Audience ofAll() {
+  public Audience ofAll() {
     return byInput.values().stream().reduce(Audience.EVERYONE, Audience::and);
   }
 
-  Set<Location> inputs() {
+  public Set<Location> inputs() {
     return byInput.keySet();
   }
 }

@@ -1,49 +1,37 @@
 package dev.permacode.pipeline.folders.input;
 
-import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Part;
-import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The files that a task reads. This is the one way to them, so an output is never taken for whole
- * unless it is: where there are manifests, they say which files there are and what bytes they hold.
- *
- * @param files in an order that is the same on every machine
- * @param folders the real locations of those that were searched
+ * Finds the files of a selection. This is the one way to them, so an output is never taken for
+ * whole unless it is: where there are manifests, they say which files there are and what bytes they
+ * hold.
  */
-public record Inputs(Selection selection, List<InputFile> files, Set<Location> folders) {
+record FolderSearch(Selection selection) {
   private static final int MOST_LOOKS = 5;
 
   /** For a load or an encoder. A writer that is given a part of an output needs no other part. */
-  public static Inputs ofValues(Selection selection, Part reader) throws IOException {
+  static Inputs ofValues(Selection selection, Part reader) throws IOException {
     return find(selection, false, reader).requireFiles();
   }
 
   /** The same, but its folders may have no files. */
-  public static Inputs ofValuesOrNone(Selection selection, Part reader) throws IOException {
+  static Inputs ofValuesOrNone(Selection selection, Part reader) throws IOException {
     Set<Location> empty = new HashSet<>();
     Staging staging = new Staging();
     for (Location path : selection.literals()) {
@@ -78,7 +66,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   }
 
   /** There may be none, as a finished output may have no files. */
-  public static Inputs ofCodes(Selection selection) throws IOException {
+  static Inputs ofCodes(Selection selection) throws IOException {
     return find(selection, true, Part.WHOLE);
   }
 
@@ -115,7 +103,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
                 .allMatch(file -> FileNames.hasKnownEnding(file.name()));
     Inputs inputs = new Inputs(selection, new ArrayList<>(), new HashSet<>());
     for (Search search : searches) {
-      List<InputFile> found = inputs.filesOf(search, outputs, overrules);
+      List<InputFile> found = new FolderSearch(selection).filesOf(search, outputs, overrules);
       if (codes && !selection.allowIncomplete()) {
         outputs.checkNoneAborted(search, !found.isEmpty());
       }
@@ -123,15 +111,15 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
           && !search.files.isEmpty()
           && outputs.hasVanished(search.files.getFirst())) {
         // It counts as a folder with no files does, so that its count is 0.
-        inputs.folders.add(outputs.realOf(search.path));
+        inputs.folders().add(outputs.realOf(search.path));
       }
-      inputs.files.addAll(found);
-      inputs.folders.addAll(search.folders.keySet());
+      inputs.files().addAll(found);
+      inputs.folders().addAll(search.folders.keySet());
     }
     if (selection.piped() != null) {
-      inputs.files.add(selection.piped());
+      inputs.files().add(selection.piped());
     }
-    return inputs.folders.isEmpty() ? inputs.requireFiles() : inputs;
+    return inputs.folders().isEmpty() ? inputs.requireFiles() : inputs;
   }
 
   private List<InputFile> filesOf(Search search, Outputs outputs, boolean overrules)
@@ -155,8 +143,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     for (var file : byName.entrySet()) {
       InputFile input = inputFile(file.getValue(), outputs, overrules);
       // An output that was put aside has its manifest with it.
-      Listed listed = input.listed();
-      if (listed != null
+      if (input.listed() instanceof Listed listed
           && !search.folders.isEmpty()
           && hiddenIn(file.getKey()) > hiddenIn(listed.nameInOutput())) {
         checkMayBeHidden(file.getValue().location());
@@ -225,116 +212,5 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
               + " pass over it with --allow-incomplete.");
     }
     return true;
-  }
-
-  /** Refuses files whose rows an output would have twice. */
-  public void checkNoneTwice() {
-    record Table(@Nullable Location folder, String nameWithoutCodec) {}
-    Map<Table, InputFile> seen = new HashMap<>();
-    for (InputFile file : files) {
-      Location real = file.real();
-      InputFile other =
-          real == null
-              ? null
-              : seen.put(new Table(real.parent(), Formats.withoutCodec(real.name())), file);
-      if (real != null && other != null) {
-        throw PermacodeException.invalid(
-            (real.equals(other.real())
-                    ? "%s and %s are the same file, whose rows would be written twice. Give PATHs that reach it once."
-                    : "%s and %s may be the same rows, compressed in two ways. Leave one out, or rename it if they differ.")
-                .formatted(other.source().name(), file.source().name()));
-      }
-    }
-  }
-
-  /** Refuses a selection that has no files. */
-  public Inputs requireFiles() {
-    if (files.isEmpty()) {
-      throw PermacodeException.invalid(
-          "There are no input files in %s."
-              .formatted(
-                  selection.paths().stream()
-                      .map(String::valueOf)
-                      .collect(Collectors.joining(", "))));
-    }
-    return this;
-  }
-
-  /**
-   * The files, once each that a manifest lists has been held against its checksum. Later reads of
-   * their sources can then see no other bytes.
-   */
-  public List<InputFile> checked() throws IOException, InterruptedException {
-    List<InputFile> listed = files.stream().filter(file -> file.listed() != null).toList();
-    if (!selection.allowIncomplete() && !listed.isEmpty()) {
-      Parallel.forEach(listed, Inputs::check);
-    }
-    return files;
-  }
-
-  /** For files that their readers, in other processes, hold against their checksums. */
-  public Inputs checkedElsewhere() {
-    return new Inputs(
-        new Selection(
-            selection.paths(), selection.piped(), selection.format(), selection.hidden(), true),
-        files,
-        folders);
-  }
-
-  private static void check(InputFile file) {
-    Listed listed = Objects.requireNonNull(file.listed());
-    if (!listed.matches(file.source())) {
-      throw Outputs.changed(listed.folder(), listed.name());
-    }
-  }
-
-  /** Stands for all that {@link #share} goes by. It is never 0. */
-  public long listing() {
-    long digest = 0;
-    Map<String, List<String>> namesakes = new TreeMap<>();
-    for (InputFile file : files) {
-      digest = Digests.fold(digest, file.name().chars().asLongStream().toArray());
-      digest = Digests.fold(digest, -1, file.source().sizeBytes());
-      namesakes
-          .computeIfAbsent(file.name(), _ -> new ArrayList<>())
-          .add(String.valueOf(file.real()));
-    }
-    // Several PATHs may have files of one name and size. Each machine may mount them elsewhere, so
-    // only the order of their paths counts.
-    for (List<String> paths : namesakes.values()) {
-      if (paths.size() > 1) {
-        Stream<Integer> order =
-            IntStream.range(0, paths.size()).boxed().sorted(Comparator.comparing(paths::get));
-        digest = Digests.fold(digest, order.mapToLong(Integer::longValue).toArray());
-      }
-    }
-    return digest | 1;
-  }
-
-  /** One writer's files: the largest first, each goes to the writer that has least so far. */
-  public Inputs share(Part part) {
-    record Share(int writer, long bytes) {}
-    PriorityQueue<Share> shares =
-        new PriorityQueue<>(Comparator.comparingLong(Share::bytes).thenComparingInt(Share::writer));
-    for (int writer = 0; writer < Math.min(part.count(), files.size()); writer++) {
-      shares.add(new Share(writer, 0));
-    }
-    List<InputFile> largestFirst = new ArrayList<>(files);
-    largestFirst.sort(Comparator.comparingLong(file -> -file.source().sizeBytes()));
-    List<InputFile> mine = new ArrayList<>();
-    for (InputFile file : largestFirst) {
-      Share least = shares.remove();
-      shares.add(new Share(least.writer(), least.bytes() + file.source().sizeBytes() + 1));
-      if (least.writer() == part.index()) {
-        mine.add(file);
-      }
-    }
-    return new Inputs(selection, mine, folders);
-  }
-
-  /** The same files, whose outputs have other names. */
-  public Inputs renamed(UnaryOperator<String> rename) {
-    return new Inputs(
-        selection, files.stream().map(f -> f.renamed(rename.apply(f.name()))).toList(), folders);
   }
 }

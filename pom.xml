@@ -27,9 +27,9 @@
     <module>pipeline/formats</module>
     <module>pipeline/backup</module>
     <module>pipeline/files</module>
+    <module>pipeline/iceberg</module>
     <module>connectors/gateway</module>
     <module>cli</module>
-    <module>pipeline/iceberg</module>
     <module>client/shaded</module>
     <module>connectors/sql</module>
     <module>connectors/spark</module>

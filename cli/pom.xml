@@ -68,6 +68,19 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- bin/permacode adds it, with its libraries, for commands that name a table. -->
+    <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-iceberg</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <!-- bin/permacode adds it, with its libraries, for commands that name an s3:// path. -->
     <dependency>
       <groupId>dev.permacode</groupId>

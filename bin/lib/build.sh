@@ -113,6 +113,12 @@ s3_libraries() {
   printf ':%s' "$1"/s3/*.jar
 }
 
+# The same for commands that name a table, whose files may be in S3.
+table_libraries() {
+  s3_libraries "$1"
+  printf ':%s' "$1"/tables/*.jar
+}
+
 # Has launcher $1 hand a command to a worker of the jars in $2, and puts that front's cache in $3.
 # $4 is a scratch folder. Where no worker can run there is no cache, and no need for one.
 train_front() (

@@ -36,9 +36,9 @@ name_sockets() {
 }
 
 # Sets socket and leaves an offer beside it, or fails if the command is to do its own work.
-# --memory sizes a process of its own.
+# --memory sizes a process of its own, and --follow would never give the worker back.
 find_idle_worker() {
-  [[ ${1:-} =~ ^($HANDED_OVER)$ && -z ${PERMACODE_LOCAL:-} && ! " $* " =~ \ --(local|memory)[\ =] ]] || return
+  [[ ${1:-} =~ ^($HANDED_OVER)$ && -z ${PERMACODE_LOCAL:-} && ! " $* " =~ \ --(local|memory|follow)[\ =] ]] || return
   name_sockets "$@"
   [[ -O ${socket_prefix%/*} && ! -L ${socket_prefix%/*} ]] || return
   local worth_waiting

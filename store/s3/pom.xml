@@ -57,11 +57,20 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <!-- Without it, every command warns that the SDK has no logger. -->
+    <!--
+      Without these, every command warns that the SDK has no logger. Iceberg, which logs addresses
+      with their passwords, needs version 2.
+    -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+      <version>2.0.18</version>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-nop</artifactId>
-      <version>1.7.36</version>
+      <version>2.0.18</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>

@@ -227,7 +227,8 @@ COPY (SELECT i, 'u' || i %% 9000 AS id, repeat('a,' || chr(10), 1 + i %% 70) AS 
 
   @Test
   void thePagesExampleRuns() throws Exception {
-    Page.read("docs/hourly-job.md")
+    String page = Page.read("docs/hourly-job.md").text();
+    new Page(page.substring(page.indexOf("## With folders")))
         .replacing("create user_id", "create u" + dictionary)
         .replacing("load user_id", "load u" + dictionary)
         .replacing("create campaign", "create c" + dictionary)

@@ -171,6 +171,7 @@ public final class TableSigns {
   /** Why a table's files are refused, and the way on. It follows the sign in a message. */
   public static String refusal() {
     return "A table's files may hold rows that were removed or never committed, so they are not read as plain files."
-        + " Load the table through Spark, or export its rows with a query to a new folder and read that.";
+        + " Load the table through Spark, or export its rows with a query to a new folder and read that."
+        + " An Iceberg table can be named instead, as iceberg://CATALOG/NAMESPACE.TABLE.";
   }
 }

@@ -60,6 +60,21 @@ final class BitmapCommand extends CountingCommand {
   @Option(names = "--exact", description = "--as-is and --as bytes.")
   boolean exact;
 
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description =
+          "For an iceberg:// table: keep the bitmaps from before this, such as 20d, or all.")
+  @Nullable String since;
+
+  @Option(
+      names = "--empty",
+      paramLabel = "PARTITION",
+      description =
+          "Let this partition of an iceberg:// table lose all of its bitmaps. Repeatable.")
+  List<String> mayEmpty = new ArrayList<>();
+
+  @Mixin final TableOptions tables = new TableOptions();
   @Mixin final FramingOptions framing = new FramingOptions();
   @Mixin final OutputOptions output = new OutputOptions();
   @Mixin final WorkersOption onWorkers = new WorkersOption();
@@ -69,6 +84,18 @@ final class BitmapCommand extends CountingCommand {
   public Integer call() throws IOException, InterruptedException {
     PathOptions.check(paths, column, "--input-format", inputFormat);
     output.require();
+    if (output.isTable()) {
+      tables.checkUsage(paths);
+      UsageException.check(
+          since != null,
+          "Say with --since how far back the bitmaps may change, such as 20d, or all. It must be well within the source's retention, or older bitmaps would lose their rows with it.");
+      table = true;
+    } else {
+      tables.checkUnused(since != null);
+      UsageException.check(
+          !TableOptions.areAmong(paths),
+          "A table's bitmaps are written to another table. Give one as --out, such as iceberg://lake/ads.users.");
+    }
     onWorkers.checkUsage(paths.contains(PathOptions.STANDARD_STREAM));
     UsageException.check(
         (by.isEmpty() && !table) || !output.isStandardOutput(),
@@ -84,6 +111,18 @@ final class BitmapCommand extends CountingCommand {
         synonyms.merging(
             assumeSame, exact ? Synonyms.BYTES : Synonyms.UNSAID, by, Question.EVERY_ROW);
     ReadOptions options = framing.toReadCodes(exact);
+    if (output.isTable()) {
+      try (Permacode permacode =
+          onWorkers.isGiven ? cluster.connect(cluster.clientOptions()) : null) {
+        new TableCommands(tables, memory, printer, output)
+            .since(since)
+            .mayEmpty(mayEmpty)
+            .assumeSame(assumeSame)
+            .onWorkersOf(permacode)
+            .makeBitmaps(paths.getFirst(), column, by, options, merging);
+      }
+      return Exit.DONE;
+    }
     BitmapTask.Result report;
     try (Closeable _ = output.begin(null, Part.WHOLE, paths);
         Permacode permacode = onWorkers.isGiven ? cluster.connect(cluster.clientOptions()) : null;
@@ -107,12 +146,14 @@ final class BitmapCommand extends CountingCommand {
                           : new WorkersBitmaps(Workers.of(permacode), opened.selection())),
                   progress);
     }
-    printer.print(
-        report,
-        "Wrote %s from %s, of which %,d had no code."
-            .formatted(
-                counted(report.groups(), "bitmap"), counted(report.rows(), "row"), report.nulls()));
+    printer.print(report, summaryOf(report));
     return Exit.DONE;
+  }
+
+  static String summaryOf(BitmapTask.Result report) {
+    return "Wrote %s from %s, of which %,d had no code."
+        .formatted(
+            counted(report.groups(), "bitmap"), counted(report.rows(), "row"), report.nulls());
   }
 
   private void checkColumnsOfTable() {

@@ -4,6 +4,7 @@ import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.pipeline.dataset.DatasetSource;
 import dev.permacode.pipeline.folders.input.Selection;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
@@ -104,8 +105,7 @@ abstract class ColumnCommand extends DictionaryCommand {
         .toList();
   }
 
-  Coding coding(Selection selection, List<Target> targets, ReadingOptions values, Layout layout) {
-    return new Coding(
-        selection, targets, values.reading(), framing.framing(), framing.asIs, layout);
+  Coding coding(DatasetSource source, List<Target> targets, ReadingOptions values, Layout layout) {
+    return new Coding(source, targets, values.reading(), framing.framing(), framing.asIs, layout);
   }
 }

@@ -2,7 +2,10 @@ package dev.permacode.cli.commands;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Invocation;
+import dev.permacode.cli.support.Terminal;
 import dev.permacode.pipeline.counts.GroupLabel;
 import dev.permacode.pipeline.counts.GroupName;
 import dev.permacode.pipeline.counts.Merging;
@@ -52,9 +55,21 @@ final class CountCommand extends CountingCommand {
   @Nullable String column;
 
   @Mixin final QuestionOptions asked = new QuestionOptions();
+  @Mixin final CatalogsOption catalogs = new CatalogsOption();
+
+  /** The snapshots of the events that Iceberg tables' bitmaps are from. */
+  private List<TableCommands.Source> sources = List.of();
+
+  record Total(
+      long count,
+      int files,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableCommands.Source> sources) {}
 
   /** A name that is not text is given as it is printed. */
-  record GroupRow(Map<String, @Nullable String> group, long count) {}
+  record GroupRow(
+      Map<String, @Nullable String> group,
+      long count,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableCommands.Source> sources) {}
 
   /** The files' name without its ending, and the group that it stands for if that is text. */
   record Row(String name, @Nullable String group, long count) {}
@@ -70,6 +85,10 @@ final class CountCommand extends CountingCommand {
     UsageException.check(
         top == null || (top > 0 && !by.isEmpty()), "--top needs --by, and a number from 1.");
     Merging merging = synonyms.merging(assumeSame, Synonyms.UNSAID, by, question);
+    if (TableOptions.areAmong(paths)) {
+      countInTables(question, merging);
+      return Exit.DONE;
+    }
     try (var opened = input.open(paths, "stdin", null, memory.spillFolder())) {
       if (asksTables) {
         var task = CountTask.inTables(opened.selection(), column, question, by, merging);
@@ -88,6 +107,37 @@ final class CountCommand extends CountingCommand {
     return Exit.DONE;
   }
 
+  private void countInTables(Question question, Merging merging)
+      throws IOException, InterruptedException {
+    UsageException.check(!byName, "--by-name is for a file for each group. For tables, use --by.");
+    var counted =
+        TableCommands.readSets(
+            catalogs,
+            memory,
+            paths,
+            column,
+            by,
+            question,
+            merging,
+            files ->
+                memory
+                    .pipeline()
+                    .run(
+                        CountTask.inTables(files, column, question, by, merging),
+                        StepListener.NONE));
+    sources = counted.sources();
+    print(counted.result());
+    if (!printer.json) {
+      // Standard output has only the counts, for scripts.
+      sources.forEach(
+          it ->
+              Invocation.current()
+                  .caller()
+                  .messages()
+                  .println(Terminal.message("From " + it.words() + ".")));
+    }
+  }
+
   private void print(CountTask.Answer answer) {
     List<CountTask.Group> groups =
         top == null
@@ -97,7 +147,9 @@ final class CountCommand extends CountingCommand {
                 .limit(top)
                 .toList();
     if (by.isEmpty()) {
-      printer.print(answer.total(), Long.toString(answer.total().count()));
+      printer.print(
+          new Total(answer.total().count(), answer.files(), sources),
+          Long.toString(answer.total().count()));
     } else if (printer.json) {
       printer.print(groups.parallelStream().map(this::rowOf).toList(), "");
     } else if (!groups.isEmpty()) {
@@ -114,7 +166,7 @@ final class CountCommand extends CountingCommand {
           by.get(position),
           label.name() != null && label.text() == null ? label.stem() : label.text());
     }
-    return new GroupRow(names, group.count());
+    return new GroupRow(names, group.count(), sources);
   }
 
   private static String lineOf(CountTask.Group group) {

@@ -7,7 +7,9 @@ import dev.permacode.client.Permacode;
 import dev.permacode.pipeline.tasks.EncodeTask;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,6 +52,23 @@ final class EncodeCommand extends CodingCommand {
 
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
+    if (output.isTable()) {
+      onTables(permacode)
+          .code(
+              "encode",
+              paths.getFirst(),
+              () -> targets(permacode),
+              values.reading(),
+              kept.dropValues,
+              (files, targets, outlet) ->
+                  new EncodeTask(
+                      coding(files, targets, values, kept.layout()),
+                      version::of,
+                      missing == Missing.NULL,
+                      Objects.requireNonNull(outlet)),
+              this::totalsOf);
+      return;
+    }
     EncodeTask.Result result =
         runTask(
             permacode,
@@ -72,12 +91,20 @@ final class EncodeCommand extends CodingCommand {
             first.invalid(),
             result.columns().stream().skip(1).toList()),
         result.columns().stream()
-                .map(each -> summaryOf(each, result))
+                .map(each -> summaryOf(each, result.invalidList()))
                 .collect(Collectors.joining("\n"))
             + noteOf(result.replayed()));
   }
 
-  private String summaryOf(EncodeTask.Counts counts, EncodeTask.Result result) {
+  private TableCommands.Counts totalsOf(List<EncodeTask.Result> steps) {
+    List<EncodeTask.Counts> columns =
+        totalsByColumn(
+            steps.stream().map(EncodeTask.Result::columns).toList(), EncodeTask.Counts::plus);
+    return new TableCommands.Counts(
+        columns, columns.stream().map(each -> summaryOf(each, null)).toList());
+  }
+
+  private String summaryOf(EncodeTask.Counts counts, @Nullable String invalidList) {
     return "%sEncoded %s at %s: %,d null, %,d missing.%s"
         .formatted(
             labelOf(counts.column()),
@@ -85,6 +112,6 @@ final class EncodeCommand extends CodingCommand {
             versionOf(counts.dictionary(), counts.version()),
             counts.nulls(),
             counts.missing(),
-            noteOnInvalid(counts.invalid(), result.invalidList()));
+            noteOnInvalid(counts.invalid(), invalidList));
   }
 }

@@ -28,6 +28,7 @@ final class ExportCommand extends DictionaryCommand {
   @Mixin final VersionOption version = new VersionOption();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final OutputOptions output = new OutputOptions();
+  @Mixin final TableOptions tables = new TableOptions();
 
   @Option(names = "--format", paramLabel = "parquet|csv", description = "Default: parquet.")
   Format format = Format.PARQUET;
@@ -43,6 +44,11 @@ final class ExportCommand extends DictionaryCommand {
   @Override
   void checkUsage() {
     output.require();
+    if (output.isTable()) {
+      tables.checkUsage(List.of());
+    } else {
+      tables.checkUnused(false);
+    }
   }
 
   @Override
@@ -57,6 +63,10 @@ final class ExportCommand extends DictionaryCommand {
 
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
+    if (output.isTable()) {
+      new TableCommands(tables, memory, printer, output).export(() -> dictionary(permacode));
+      return;
+    }
     Dictionary dictionary = dictionary(permacode);
     Snapshot snapshot = version.of(dictionary);
     String ending = format.name().toLowerCase(Locale.ROOT);

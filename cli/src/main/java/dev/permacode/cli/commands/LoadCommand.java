@@ -157,7 +157,11 @@ final class LoadCommand extends CodingCommand {
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
     try {
-      print(load(permacode));
+      if (output.isTable()) {
+        loadTable(permacode);
+      } else {
+        print(load(permacode));
+      }
     } catch (PermacodeException e) {
       // Without the cluster's word, an earlier run of this id may be what committed.
       if (givenId != null
@@ -173,10 +177,66 @@ final class LoadCommand extends CodingCommand {
     }
   }
 
+  private LoadTask.Terms terms() {
+    return new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun);
+  }
+
+  private void loadTable(Permacode permacode) throws IOException, InterruptedException {
+    // A follower settles its own loads, by its next round.
+    LoadTask.Committer committer = tables.follow ? (_, _, commit) -> commit.get() : this::commit;
+    onTables(permacode)
+        .dryRun(dryRun)
+        .code(
+            "load",
+            paths.getFirst(),
+            () -> targets(permacode),
+            values.reading(),
+            kept.dropValues,
+            (files, targets, outlet) ->
+                new LoadTask(
+                    coding(files, targets, values, kept.layout()),
+                    null,
+                    Part.WHOLE,
+                    false,
+                    terms(),
+                    outlet,
+                    committer),
+            this::totalsOf);
+  }
+
+  private TableCommands.Counts totalsOf(List<LoadTask.Result> steps) {
+    List<LoadTask.Counts> columns =
+        totalsByColumn(
+            steps.stream().map(LoadTask.Result::columns).toList(), LoadTask.Counts::plus);
+    String subject = dryRun ? "Nothing is committed. The first load would be" : "Loaded as";
+    return new TableCommands.Counts(
+        columns,
+        columns.stream()
+            .map(
+                it ->
+                    labelOf(it.column())
+                        + subject
+                        + " "
+                        + wordsOf(it)
+                        + "."
+                        + noteOnInvalid(it.invalid(), null))
+            .toList());
+  }
+
+  private static String wordsOf(LoadTask.Counts counts) {
+    return "%s: %s, %,d null, %s, %,d in all"
+        .formatted(
+            versionOf(counts.dictionary(), counts.version()),
+            counted(counts.rows(), "row"),
+            counts.nulls(),
+            counted(counts.added(), "new string"),
+            counts.size());
+  }
+
   private LoadTask.Result load(Permacode permacode) throws IOException, InterruptedException {
     Part part = part();
     String id = givenId == null ? null : output.revisionOf(givenId).loadId();
-    LoadTask.Terms terms = new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun);
+    LoadTask.Terms terms = terms();
     if (refusalOfOutput != null && !othersHaveBegun(permacode, id)) {
       throw refusalOfOutput;
     } else if (refusalOfOutput != null) {
@@ -249,7 +309,7 @@ final class LoadCommand extends CodingCommand {
 
   /** In a folder, a run with an id would not be the retry of one with none. */
   private String retryOf(String loadId) {
-    if (givenId == null && output.isFolder()) {
+    if (givenId == null && (output.isFolder() || output.isTable())) {
       return "Run the same command again";
     }
     return "Run it again with --id "
@@ -287,15 +347,11 @@ final class LoadCommand extends CodingCommand {
   }
 
   private String summaryOf(LoadTask.Counts counts, LoadTask.Result run, double seconds) {
-    return "%s%s %s: %s, %,d null, %s, %,d in all (%.1f s).%s"
+    return "%s%s %s (%.1f s).%s"
         .formatted(
             labelOf(counts.column()),
             dryRun ? "Nothing is committed. The load would be" : "Load " + run.loadId() + " is",
-            versionOf(counts.dictionary(), counts.version()),
-            counted(counts.rows(), "row"),
-            counts.nulls(),
-            counted(counts.added(), "new string"),
-            counts.size(),
+            wordsOf(counts),
             seconds,
             noteOnInvalid(counts.invalid(), run.invalidList()));
   }

@@ -14,6 +14,7 @@ import dev.permacode.pipeline.folders.output.FolderOutlet;
 import dev.permacode.pipeline.folders.output.OutputRequest;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -31,7 +32,10 @@ import picocli.CommandLine.Spec;
 
 /** Where a command writes. */
 final class OutputOptions {
-  @Option(names = "--out", paramLabel = "DIR", description = "A folder, or - for standard output.")
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "A folder, an iceberg:// table, or - for standard output.")
   @Nullable String out;
 
   /** It has no effect, since flushing is the default. */
@@ -86,7 +90,11 @@ final class OutputOptions {
   }
 
   boolean isFolder() {
-    return isGiven() && !isStandardOutput();
+    return isGiven() && !isStandardOutput() && !isTable();
+  }
+
+  boolean isTable() {
+    return out != null && Locations.namesATable(out);
   }
 
   Revision revisionOf(@Nullable String id) {
@@ -118,13 +126,16 @@ final class OutputOptions {
   }
 
   private String digestOf(String path) {
+    if (Locations.namesATable(path)) {
+      return Job.digestOf(path);
+    }
     return path.equals(PathOptions.STANDARD_STREAM)
         ? OutputRequest.STANDARD_INPUT
         : OutputRequest.digestOf(invocation.location(path));
   }
 
   @Nullable Location folder() {
-    return out == null || isStandardOutput() ? null : invocation.location(out);
+    return out == null || !isFolder() ? null : invocation.location(out);
   }
 
   /** Leaves a note in the folder, if there is one. It comes before any reading or connecting. */
@@ -147,7 +158,8 @@ final class OutputOptions {
   }
 
   List<Location> locationsOf(List<String> paths) {
-    return PathOptions.locationsOf(paths, invocation);
+    return PathOptions.locationsOf(
+        paths.stream().filter(path -> !Locations.namesATable(path)).toList(), invocation);
   }
 
   /** The launcher tells, since a JVM may be slow to start, or be a worker's. */

@@ -3,13 +3,13 @@ package dev.permacode.cli.commands;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.permacode.cli.support.Invocation;
-import dev.permacode.cli.support.NamelessFile;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.folders.input.Hidden;
 import dev.permacode.pipeline.folders.input.Selection;
+import dev.permacode.pipeline.support.NamelessFile;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.LocalFile;
@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 final class PathOptions {
   static final String STANDARD_STREAM = "-";
   static final String PATH_HELP =
-      "A file, folder or quoted pattern, local or s3://, or - for standard input.";
+      "A file, folder or quoted pattern, local or s3://, an iceberg:// table, or - for standard input.";
   static final String FORMAT_HELP =
       "Such as csv, jsonl.gz or parquet, for standard input (default: txt) and files with no known ending. With neither, it overrules the names.";
 

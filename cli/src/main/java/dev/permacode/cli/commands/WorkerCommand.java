@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -86,6 +87,7 @@ final class WorkerCommand implements Callable<Integer> {
   @Option(names = "--restarted", hidden = true)
   boolean hasRestarted;
 
+  @Mixin final CatalogsOption catalogs = new CatalogsOption();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final ClusterOptions cluster = new ClusterOptions();
   @Mixin final PortSecurityOptions ports = new PortSecurityOptions();
@@ -181,7 +183,11 @@ final class WorkerCommand implements Callable<Integer> {
   private void serveCluster(String namePrefix) throws IOException {
     List<Location> places = roots.stream().map(invocation::location).toList();
     Roots allowed =
-        new Roots(places, backupRoots.stream().map(invocation::location).toList(), secrets());
+        new Roots(
+            places,
+            backupRoots.stream().map(invocation::location).toList(),
+            secrets(),
+            table -> TableCommands.storeOf(table, catalogs, invocation));
     List<Location> prefixes = places.stream().filter(it -> !(it instanceof LocalFile)).toList();
     if (!prefixes.isEmpty()) {
       warmUpS3(prefixes);
@@ -251,9 +257,15 @@ final class WorkerCommand implements Callable<Integer> {
 
   /** The state folder has the witnesses of this user's local clusters. */
   private List<Location> secrets() {
-    return Stream.concat(
+    String named = invocation.variable("PERMACODE_CATALOGS");
+    return Stream.of(
             Stream.ofNullable(ports.credential),
+            Stream.ofNullable(
+                catalogs.file != null || named.isEmpty()
+                    ? catalogs.file
+                    : invocation.localPath(named)),
             StateFolder.find(invocation.environment()).stream())
+        .flatMap(Function.identity())
         .<Location>map(LocalFile::new)
         .toList();
   }

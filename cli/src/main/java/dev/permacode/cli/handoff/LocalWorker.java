@@ -173,7 +173,11 @@ public final class LocalWorker implements Closeable {
     int main = words.indexOf(Front.class.getName());
     require(main > 0 && main + 1 < words.size(), "its arguments can't be read");
     List<String> arguments = words.subList(main + 1, words.size());
-    if (arguments.stream().anyMatch(word -> word.contains(Locations.S3))) {
+    if (arguments.stream()
+        .anyMatch(
+            word ->
+                word.contains(Locations.S3)
+                    || Locations.namesATable(word.replaceFirst("^--out=", "")))) {
       requireSame(s3Settings, front.s3Settings());
     }
     Path folder = front.folder();

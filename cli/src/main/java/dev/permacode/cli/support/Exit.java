@@ -191,7 +191,7 @@ public final class Exit {
             || lacksDescriptors(failure.getCause()));
   }
 
-  String describe(Throwable failure) {
+  public String describe(Throwable failure) {
     return switch (failure) {
       case PermacodeException e when e.kind() != PermacodeException.Kind.INTERNAL -> e.getMessage();
       case UsageException _, StandardOutputException _ -> String.valueOf(failure.getMessage());

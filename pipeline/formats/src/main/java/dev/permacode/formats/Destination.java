@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Where a file is written.
@@ -13,8 +14,17 @@ import java.util.function.Supplier;
  * @param out is left open
  * @param marks say whose codes each new column of codes has, where the format has room for that.
  *     Ask as late as possible: in a file that was begun before its load's commit, that waits.
+ * @param fields every column of a file that is made from nothing, if it is for an Iceberg table
  */
-public record Destination(OutputStream out, SpareCores cores, Supplier<List<String>> marks) {
+public record Destination(
+    OutputStream out,
+    SpareCores cores,
+    Supplier<List<String>> marks,
+    List<TableFields.NewField> fields) {
+  public Destination(OutputStream out, SpareCores cores, Supplier<List<String>> marks) {
+    this(out, cores, marks, List.of());
+  }
+
   public Destination(OutputStream out, SpareCores cores, List<String> marks) {
     this(out, cores, () -> marks);
   }
@@ -32,5 +42,11 @@ public record Destination(OutputStream out, SpareCores cores, Supplier<List<Stri
       byColumn.put(columns.get(i), all.get(i));
     }
     return byColumn;
+  }
+
+  /** By their columns' names. */
+  public Map<String, Integer> fieldIds() {
+    return fields.stream()
+        .collect(Collectors.toMap(TableFields.NewField::name, TableFields.NewField::id));
   }
 }

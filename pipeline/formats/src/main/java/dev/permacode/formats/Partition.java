@@ -30,15 +30,32 @@ public final class Partition implements Input {
   private final Source source;
   private final TableFile rows;
   private final String folder;
+  private final String column;
   private final byte @Nullable [] value;
   private final AtomicInteger sectionsBegun = new AtomicInteger();
 
   Partition(Source source, TableFile rows, String folder) {
+    this(source, rows, folder, Objects.requireNonNull(columnOf(folder)), valueOf(folder));
+  }
+
+  private Partition(
+      Source source, TableFile rows, String folder, String column, byte @Nullable [] value) {
     this.source = source;
     this.rows = rows;
     this.folder = folder;
+    this.column = column;
+    this.value = value;
+  }
+
+  /** A column whose one value in this file comes from its table's metadata. */
+  public static Partition constant(
+      Source source, TableFile rows, String column, byte @Nullable [] value) {
+    return new Partition(source, rows, column + "=", column, value);
+  }
+
+  private static byte @Nullable [] valueOf(String folder) {
     byte[] text = unescape(folder.substring(folder.indexOf('=') + 1));
-    value = NULLS.contains(new String(text, UTF_8)) ? null : text;
+    return NULLS.contains(new String(text, UTF_8)) ? null : text;
   }
 
   /** The column that a folder of this name gives a value, if it is a partition's. */
@@ -75,7 +92,7 @@ public final class Partition implements Input {
 
   @Override
   public Partition alone() {
-    return new Partition(source, rows.alone(), folder);
+    return new Partition(source, rows.alone(), folder, column, value);
   }
 
   public TableFile rows() {
@@ -92,7 +109,7 @@ public final class Partition implements Input {
 
   @Override
   public String columnName() {
-    return Objects.requireNonNull(columnOf(folder));
+    return column;
   }
 
   @Override

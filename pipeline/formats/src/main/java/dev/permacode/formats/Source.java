@@ -27,6 +27,7 @@ public final class Source {
   private final String name;
   private final Location.Status firstSeen;
   private final BlockChecksums blocks;
+  private final @Nullable TableFields fields;
   private @Nullable Object lastQuestion;
   private List<Range> lastAnswer = List.of();
 
@@ -41,6 +42,16 @@ public final class Source {
 
   /** With what a listing has said of it, if one has. */
   public Source(Location location, String name, Location.@Nullable Status listed) {
+    this(location, name, listed, null);
+  }
+
+  /** With its table's columns, if it is a file of one. */
+  public Source(
+      Location location,
+      String name,
+      Location.@Nullable Status listed,
+      @Nullable TableFields fields) {
+    this.fields = fields;
     this.location = location;
     this.name = name;
     firstSeen = listed == null ? status() : listed;
@@ -56,6 +67,10 @@ public final class Source {
 
   public String name() {
     return name;
+  }
+
+  public @Nullable TableFields fields() {
+    return fields;
   }
 
   public Location.Status firstSeen() {

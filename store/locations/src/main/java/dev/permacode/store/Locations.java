@@ -13,6 +13,8 @@ public final class Locations {
 
   public static final String S3 = "s3://";
 
+  private static final String TABLE = "iceberg:/";
+
   /** S3, whose module is on the class path only of the processes that need it. */
   public interface Buckets {
     /** It asks nothing of the store. */
@@ -38,6 +40,11 @@ public final class Locations {
     return text.startsWith(S3)
         ? Loaded.BUCKETS.at(text)
         : LocalFile.from(folder, path(text, "local, or start with " + S3));
+  }
+
+  /** Whether it is meant as an Iceberg table's name, even if that is misspelled. */
+  public static boolean namesATable(String text) {
+    return text.regionMatches(true, 0, TABLE, 0, TABLE.length());
   }
 
   /** For a resident process. */

@@ -97,7 +97,7 @@ public record Condition(String column, String operator, String value) {
     return new Condition(column, opposite, value);
   }
 
-  private boolean isMetBy(String cell, Merging merging) {
+  boolean isMetBy(String cell, Merging merging) {
     byte[] name = merging.synonymsOf(column).nameOfGroup(cell.getBytes(UTF_8));
     return name != null && testOfNames(merging).test(name);
   }

@@ -54,4 +54,14 @@ public record Question(SortedMap<String, List<Condition>> sets, SetExpression of
   public List<Condition> conditions() {
     return sets.values().stream().flatMap(List::stream).distinct().toList();
   }
+
+  /** Whether a row with this cell in this column is in no set. A null meets no condition. */
+  public boolean rulesOut(String column, @Nullable String cell, Merging merging) {
+    return sets.values().stream()
+        .allMatch(
+            set ->
+                set.stream()
+                    .anyMatch(
+                        it -> it.isOn(column) && (cell == null || !it.isMetBy(cell, merging))));
+  }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param place where it is until then
  * @param ofWholeInput whether all of its input counts for the fingerprint, or only the column
  * @param among null unless it is flushed together with others
+ * @param table the Iceberg table that it is for, if any
  */
 public record Draft(
     Location file,
@@ -25,7 +26,13 @@ public record Draft(
     Audience audience,
     boolean durable,
     boolean ofWholeInput,
-    Location.@Nullable ManyDrafts among) {
+    Location.@Nullable ManyDrafts among,
+    @Nullable String table) {
+  /**
+   * Starts the name of a table's draft. It is not hidden, so that the table's upkeep removes it
+   * after a kill.
+   */
+  public static final String OF_A_TABLE = "pc-draft-";
 
   /** What a manifest needs of a finished draft. */
   public record Written(

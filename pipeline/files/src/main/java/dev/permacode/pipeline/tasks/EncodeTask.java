@@ -38,7 +38,19 @@ public record EncodeTask(
       long rows,
       long nulls,
       long missing,
-      long invalid) {}
+      long invalid) {
+    /** With those of a later run on the same column. */
+    public Counts plus(Counts later) {
+      return new Counts(
+          dictionary,
+          column,
+          later.version,
+          rows + later.rows,
+          nulls + later.nulls,
+          missing + later.missing,
+          invalid + later.invalid);
+    }
+  }
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {

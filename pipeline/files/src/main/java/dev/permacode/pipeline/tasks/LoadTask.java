@@ -85,7 +85,20 @@ public record LoadTask(
       long nulls,
       @JsonProperty("new") long added,
       long size,
-      long invalid) {}
+      long invalid) {
+    /** With those of a later load of the same column. */
+    public Counts plus(Counts later) {
+      return new Counts(
+          dictionary,
+          column,
+          later.version,
+          rows + later.rows,
+          nulls + later.nulls,
+          added + later.added,
+          later.size,
+          invalid + later.invalid);
+    }
+  }
 
   /**
    * A finished run.

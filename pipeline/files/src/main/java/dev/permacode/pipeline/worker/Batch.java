@@ -11,6 +11,7 @@ import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.SomeSections;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.TableFields;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.dataset.FileRecord;
@@ -69,7 +70,8 @@ record Batch(
       String path,
       String label,
       Location.Status seen,
-      FileRecord.@Nullable Stated listed) {
+      FileRecord.@Nullable Stated listed,
+      @Nullable TableFields fields) {
     static File of(InputFile file) {
       Source source = file.source();
       FileRecord listed = file.listed();
@@ -78,7 +80,8 @@ record Batch(
           Locations.fullName(source.location()),
           source.name(),
           source.firstSeen(),
-          listed == null ? null : FileRecord.Stated.of(listed));
+          listed == null ? null : FileRecord.Stated.of(listed),
+          source.fields());
     }
 
     static List<InputFile> locate(List<File> files, Guard roots)
@@ -87,8 +90,8 @@ record Batch(
     }
 
     private InputFile under(Guard roots) throws IOException {
-      Location location = roots.locate(path);
-      Source source = new Source(location, label, seen);
+      Location location = roots.locate(path, fields == null ? null : fields.table());
+      Source source = new Source(location, label, seen, fields);
       source.checkUnchanged();
 
       return new InputFile(name, source, location.real(), listed);

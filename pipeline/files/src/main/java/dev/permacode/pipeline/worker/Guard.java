@@ -3,20 +3,24 @@ package dev.permacode.pipeline.worker;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
+import dev.permacode.pipeline.dataset.TableStores;
 import dev.permacode.pipeline.folders.input.Glob;
 import dev.permacode.store.Linkless;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one job's paths into those that are used, or refuses them. */
 final class Guard {
@@ -40,6 +44,9 @@ final class Guard {
   /** The names of the roots in which the job has looked. */
   final Set<String> usedRoots = ConcurrentHashMap.newKeySet();
 
+  /** By their tables' names. */
+  private final Map<String, TableStores.Store> stores = new ConcurrentHashMap<>();
+
   Guard(Roots roots, Limits caller, int callersUmask) {
     this.roots = roots;
     this.caller = caller;
@@ -49,7 +56,15 @@ final class Guard {
 
   /** Whatever is reached from the result is judged again when it is used. */
   Location locate(String text) {
-    Location location = Locations.of(text);
+    return locate(text, null);
+  }
+
+  /** The same, for a file that may be a table's. */
+  Location locate(String text, @Nullable String table) {
+    Location location =
+        table != null && text.startsWith(Locations.S3)
+            ? stores.computeIfAbsent(table, roots.tables::open).files().apply(text)
+            : Locations.of(text);
     try {
       if (location instanceof LocalFile && (text + "/").contains("/../")) {
         location = location.aliases().getFirst();
@@ -188,13 +203,27 @@ final class Guard {
             && Roots.contain(roots.names(), folder.toString())
             && !allowed.contains(new Use(folder, toWrite));
         folder = folder.parent()) {
-      String kept = Roots.whatIsKeptIn(folder, toWrite);
+      String kept = whatIsKeptIn(folder, real, toWrite);
       if (!kept.isEmpty()) {
         throw refusal(given, "it is in " + kept + ", which a worker leaves alone");
       }
       fresh.add(new Use(folder, toWrite));
     }
     allowed.addAll(fresh);
+  }
+
+  /** The keys that a catalog vends for a table may not look into the folders above it. */
+  private String whatIsKeptIn(Location folder, Location file, boolean toWrite) throws IOException {
+    try {
+      return Roots.whatIsKeptIn(folder, toWrite);
+    } catch (AccessDeniedException denied) {
+      if (stores.values().stream()
+          .map(TableStores.Store::top)
+          .anyMatch(top -> top.nameOf(file).isPresent() && folder.nameOf(top).isPresent())) {
+        return "";
+      }
+      throw denied;
+    }
   }
 
   /** Not a denial of access, which some readers pass over. */

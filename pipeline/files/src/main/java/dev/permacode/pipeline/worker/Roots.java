@@ -2,6 +2,7 @@ package dev.permacode.pipeline.worker;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
+import dev.permacode.pipeline.dataset.TableStores;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
@@ -35,6 +36,8 @@ public final class Roots {
   private static final int LEVELS_SEARCHED_AT_START = 3;
   private static final int FOLDERS_SEARCHED_IN_A_LEVEL = 100;
 
+  final TableStores tables;
+
   private final List<Location> roots = new ArrayList<>();
   private final List<String> backupRoots = new ArrayList<>();
 
@@ -43,8 +46,10 @@ public final class Roots {
    *
    * @param forBackups where backups and restores may go, and nothing else
    */
-  public Roots(List<Location> given, List<Location> forBackups, List<Location> secrets)
+  public Roots(
+      List<Location> given, List<Location> forBackups, List<Location> secrets, TableStores tables)
       throws IOException {
+    this.tables = tables;
     for (Location root : given) {
       roots.add(root.real());
       if (root instanceof LocalFile) {
@@ -69,6 +74,12 @@ public final class Roots {
           !contain(names(), secret.real().toString()),
           "No --root may hold " + secret + ", which every job could then reach.");
     }
+  }
+
+  /** For a worker that knows no catalog. */
+  Roots(List<Location> given, List<Location> forBackups, List<Location> secrets)
+      throws IOException {
+    this(given, forBackups, secrets, TableStores.NONE);
   }
 
   /** Only to tell of a mistake early. Each job's {@link Guard} looks again, at any depth. */

@@ -154,24 +154,32 @@ sealed interface WorkerRequest<R extends WorkerReply> {
 
   /** A {@link Draft}, as it travels. */
   record DraftPlace(
-      String file, String name, Audience audience, boolean durable, boolean ofWholeInput) {
+      String file,
+      String name,
+      Audience audience,
+      boolean durable,
+      boolean ofWholeInput,
+      @Nullable String table) {
     static DraftPlace of(Draft draft) {
       return new DraftPlace(
           Locations.fullName(draft.file()),
           draft.place().name(),
           draft.audience(),
           draft.durable(),
-          draft.ofWholeInput());
+          draft.ofWholeInput(),
+          draft.table());
     }
 
-    /** Whatever is asked, it is among a folder's drafts, and no program. */
+    /** Whatever is asked, it is among a folder's or a table's drafts, and no program. */
     Draft under(Guard roots) {
-      Location target = roots.locate(file);
-      if (!name.matches("[\\w-]+") || (audience.mode() & ~0666) != 0) {
+      Location target = roots.locate(file, table);
+      if (!name.matches((table == null ? "" : Draft.OF_A_TABLE) + "[\\w-]+")
+          || (audience.mode() & ~0666) != 0) {
         throw PermacodeException.invalid("That is no draft's name or mode.");
       }
-      Location place = new OutputFolder(Objects.requireNonNull(target.parent())).draft(name);
-      return new Draft(target, place, audience, durable, ofWholeInput, null);
+      Location folder = Objects.requireNonNull(target.parent());
+      Location place = table == null ? new OutputFolder(folder).draft(name) : folder.resolve(name);
+      return new Draft(target, place, audience, durable, ofWholeInput, null, table);
     }
   }
 }

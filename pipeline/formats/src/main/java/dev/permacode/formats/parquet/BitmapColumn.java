@@ -22,7 +22,9 @@ public final class BitmapColumn {
   public BitmapColumn(Source source, String name) {
     this.source = source;
     Footer footer = Footer.read(source);
-    column = footer.columns().get(Columns.choose(source, footer.names(), name));
+    column =
+        find(source, footer, name)
+            .orElseThrow(() -> Columns.missing(source, footer.names(), name, "Check --column."));
     if (!isBinary(column)) {
       throw source.invalid(
           "the column %s does not hold bitmaps. 'permacode bitmap' makes them from codes."
@@ -33,6 +35,19 @@ public final class BitmapColumn {
     } catch (BadData e) {
       throw source.invalid(e.problem());
     }
+  }
+
+  private static Optional<Footer.Column> find(Source source, Footer footer, String name) {
+    try {
+      if (source.fields() != null) {
+        return new FieldsInFile(footer, source.fields()).toRead(name);
+      }
+    } catch (BadData e) {
+      throw source.invalid(e.problem());
+    }
+    return Columns.has(footer.names(), name)
+        ? Optional.of(footer.columns().get(Columns.choose(source, footer.names(), name)))
+        : Optional.empty();
   }
 
   public static boolean isParquet(Source source) {
@@ -50,8 +65,7 @@ public final class BitmapColumn {
    */
   public static Optional<Boolean> probe(Source source, String name) {
     if (!isParquet(source)
-        || Footer.read(source).columns().stream()
-            .noneMatch(column -> column.name().equalsIgnoreCase(name) && isBinary(column))) {
+        || find(source, Footer.read(source), name).filter(BitmapColumn::isBinary).isEmpty()) {
       return Optional.of(false);
     }
     BitmapColumn column = new BitmapColumn(source, name);

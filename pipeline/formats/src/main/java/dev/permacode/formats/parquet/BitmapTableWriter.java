@@ -1,11 +1,18 @@
 package dev.permacode.formats.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.permacode.formats.Destination;
-import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.TableFields;
 import dev.permacode.formats.Utf8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -34,17 +41,19 @@ public record BitmapTableWriter(
 
   /** The rows are one row group. */
   public void write(List<Row> rows, Destination to) throws IOException {
-    TableWriter table = new TableWriter(to.out());
+    TableWriter table = new TableWriter(to.out(), to.fieldIds());
     for (int i = 0; i < groupColumns.size(); i++) {
       int position = i;
+      TableFields.Kind kind =
+          to.fields().isEmpty() ? TableFields.Kind.TEXT : to.fields().get(i).kind();
       writeChunk(
-          table.addColumn(groupColumns.get(i), NewColumn.VALUE),
-          rows,
-          row -> row.names.apply(position));
+          table.addColumn(groupColumns.get(i), kind), rows, kind, row -> row.names.apply(position));
     }
-    TableWriter.Column bitmaps = table.addColumn(COLUMN, NewColumn.VALUE);
-    bitmaps.becomeBinary();
-    writeChunk(bitmaps, rows, row -> row.bitmap.get());
+    writeChunk(
+        table.addColumn(COLUMN, TableFields.Kind.BINARY),
+        rows,
+        TableFields.Kind.BINARY,
+        row -> row.bitmap.get());
     if (!rows.isEmpty()) {
       table.endRowGroup(rows.size(), null);
     }
@@ -55,7 +64,10 @@ public record BitmapTableWriter(
   }
 
   private static void writeChunk(
-      TableWriter.Column column, List<Row> rows, Function<Row, byte @Nullable []> cellOf)
+      TableWriter.Column column,
+      List<Row> rows,
+      TableFields.Kind kind,
+      Function<Row, byte @Nullable []> cellOf)
       throws IOException {
     for (Iterator<Row> left = rows.iterator(); left.hasNext(); ) {
       List<byte @Nullable []> cells = new ArrayList<>();
@@ -63,16 +75,16 @@ public record BitmapTableWriter(
       while (left.hasNext() && bytes < PAGE_BYTES && cells.size() < Page.MOST_ROWS) {
         byte[] cell = cellOf.apply(left.next());
         cells.add(cell);
-        bytes += cell == null ? 0 : Integer.BYTES + cell.length;
+        bytes += cell == null ? 0 : storedBytes(cell, kind);
       }
-      column.write(pageOf(cells, bytes));
+      column.write(pageOf(cells, bytes, kind));
     }
     if (!rows.isEmpty()) {
       column.endChunk();
     }
   }
 
-  private static Page pageOf(List<byte @Nullable []> cells, int bytes) {
+  private static Page pageOf(List<byte @Nullable []> cells, int bytes, TableFields.Kind kind) {
     byte[] page = new byte[NullFlags.MOST_BYTES + bytes];
     ByteBuffer values =
         ByteBuffer.wrap(page, NullFlags.MOST_BYTES, bytes).order(ByteOrder.LITTLE_ENDIAN);
@@ -84,7 +96,7 @@ public record BitmapTableWriter(
         flags.setNull(row);
       } else {
         text = text && Utf8.isValid(cell, 0, cell.length);
-        values.putInt(cell.length).put(cell);
+        put(cell, kind, values);
       }
     }
     int start = flags.prependTo(page, cells.size());
@@ -94,5 +106,32 @@ public record BitmapTableWriter(
               stored, page.length - start, Page.Summary.ofValues(cells.size(), flags.nulls(), text))
           .detached();
     }
+  }
+
+  private static int storedBytes(byte[] name, TableFields.Kind kind) {
+    return switch (kind) {
+      case TEXT, BINARY -> Integer.BYTES + name.length;
+      case DATE -> Integer.BYTES;
+      case LONG, TIMESTAMP, INSTANT -> Long.BYTES;
+    };
+  }
+
+  /** A group's name is always text, which a typed column turns back into what it was read from. */
+  private static void put(byte[] name, TableFields.Kind kind, ByteBuffer values) {
+    switch (kind) {
+      case TEXT, BINARY -> values.putInt(name.length).put(name);
+      case LONG -> values.putLong(Long.parseLong(new String(name, UTF_8)));
+      case DATE -> values.putInt(Math.toIntExact(timeOf(name).toLocalDate().toEpochDay()));
+      case TIMESTAMP, INSTANT ->
+          values.putLong(
+              ChronoUnit.MICROS.between(Instant.EPOCH, timeOf(name).toInstant(ZoneOffset.UTC)));
+    }
+  }
+
+  private static LocalDateTime timeOf(byte[] name) {
+    String text = new String(name, UTF_8);
+    return text.contains(" ")
+        ? LocalDateTime.parse(text.replace(' ', 'T'))
+        : LocalDate.parse(text).atStartOfDay();
   }
 }

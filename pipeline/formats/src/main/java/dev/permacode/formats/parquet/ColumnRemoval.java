@@ -20,7 +20,7 @@ final class ColumnRemoval {
         .ifPresent(column -> remove(footer.metadata(), column));
   }
 
-  private static void remove(FileMetaData metadata, Footer.Column column) {
+  static void remove(FileMetaData metadata, Footer.Column column) {
     List<SchemaElement> schema = Objects.requireNonNull(metadata.schema);
     List<Integer> path = pathTo(column.element(), schema);
     int leaf = path.getLast();

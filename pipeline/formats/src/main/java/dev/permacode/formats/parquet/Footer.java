@@ -44,7 +44,9 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
       long start = selectMetadata(file, source.sizeBytes());
       Footer footer = check(Thrift.read(new FileMetaData(), file, "its footer"), start);
       Joins.check(footer.metadata, file, start);
-      checkNotOfATable(footer.metadata);
+      if (source.fields() == null) {
+        checkNotOfATable(footer.metadata);
+      }
       return footer;
     } catch (BadData e) {
       source.checkUnchanged();

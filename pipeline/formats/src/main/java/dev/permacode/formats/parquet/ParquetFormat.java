@@ -9,12 +9,14 @@ import dev.permacode.formats.Format;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.TableFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,22 @@ public final class ParquetFormat implements Format {
 
   @Override
   public Input open(Source source, @Nullable String column, ReadOptions options) {
-    return new ParquetInput(source, Footer.read(source), column, options);
+    Footer footer = Footer.read(source);
+    try {
+      if (source.fields() == null) {
+        Footer.Column chosen = ParquetInput.choose(source, footer, column);
+        return new ParquetInput(source, footer, chosen, chosen.name(), options);
+      }
+      String name = Objects.requireNonNull(column);
+      FieldsInFile table = new FieldsInFile(footer, source.fields());
+      Footer.Column stored = table.toRead(name).orElse(null);
+      return stored == null
+          ? Partition.constant(
+              source, new ParquetRows(source, footer), name, table.named(name).otherwise())
+          : new ParquetInput(source, footer, stored, name, options);
+    } catch (BadData e) {
+      throw source.invalid(e.problem());
+    }
   }
 
   @Override
@@ -37,7 +54,7 @@ public final class ParquetFormat implements Format {
 
   @Override
   public void export(Destination to, Batches<Entries> entries) throws IOException {
-    TableWriter table = new TableWriter(to.out());
+    TableWriter table = new TableWriter(to.out(), to.fieldIds());
     TableWriter.Column values = table.addColumn(Formats.EXPORTED_VALUES, NewColumn.VALUE);
     TableWriter.Column codes = table.addColumn(Formats.EXPORTED_CODES, NewColumn.CODE);
     ExportGroup group;

@@ -15,35 +15,41 @@ import org.jspecify.annotations.Nullable;
 /** One column of a Parquet file. */
 final class ParquetInput extends ParquetRows implements Input {
   private final Footer.Column column;
+  private final String name;
   private final ValueText text;
   private final List<Section> sections;
 
   private final long rows;
   private final AtomicLong rowsRead = new AtomicLong();
 
-  ParquetInput(Source source, Footer footer, @Nullable String name, ReadOptions options) {
+  /** In a table's file, the column may have another name than the one that it goes by. */
+  ParquetInput(
+      Source source, Footer footer, Footer.Column column, String name, ReadOptions options) {
     super(source, footer);
-    List<Footer.Column> columns = name == null ? footer.columns() : footer.columnsTowards(name);
+    this.column = column;
+    this.name = name;
     rows = footer.metadata().num_rows;
-    try {
-      List<String> names = columns.stream().map(Footer.Column::name).toList();
-      if (name != null && !footer.names().contains(name)) {
-        Variants.checkOutside(footer, name);
-      }
-      column = columns.get(Columns.choose(source, names, name));
-      if (column.element().num_children > 0) {
-        Variants.checkOutside(footer, column.name());
-      }
-      text = ValueText.of(footer, column, options);
-      sections = Section.of(footer, column, options.exact() ? null : text.type());
-    } catch (BadData e) {
-      throw source.invalid(e.problem());
+    text = ValueText.of(footer, column, options);
+    sections = Section.of(footer, column, options.exact() ? null : text.type());
+  }
+
+  /** The named column, or with null the only one. */
+  static Footer.Column choose(Source source, Footer footer, @Nullable String name) {
+    List<Footer.Column> columns = name == null ? footer.columns() : footer.columnsTowards(name);
+    List<String> names = columns.stream().map(Footer.Column::name).toList();
+    if (name != null && !footer.names().contains(name)) {
+      Variants.checkOutside(footer, name);
     }
+    Footer.Column column = columns.get(Columns.choose(source, names, name));
+    if (column.element().num_children > 0) {
+      Variants.checkOutside(footer, column.name());
+    }
+    return column;
   }
 
   @Override
   public String columnName() {
-    return column.name();
+    return name;
   }
 
   @Override

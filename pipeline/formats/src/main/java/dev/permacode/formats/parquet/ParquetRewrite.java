@@ -12,15 +12,17 @@ import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Rewrite;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.SpareCores;
+import dev.permacode.formats.TableFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /** A Parquet file with new columns. The kept ones are copied without being decoded. */
 final class ParquetRewrite implements Rewrite {
@@ -28,7 +30,8 @@ final class ParquetRewrite implements Rewrite {
     PageEncoder of(int column, int section);
   }
 
-  private record Kept(FileMetaData metadata, Map<String, Integer> newFieldIds) {}
+  private record Kept(
+      FileMetaData metadata, List<String> newNames, Map<String, Integer> newFieldIds) {}
 
   private final Source source;
 
@@ -58,34 +61,44 @@ final class ParquetRewrite implements Rewrite {
 
   @Override
   public List<String> newNames() {
-    return kind.namesFor(originals);
+    TableFields fields = source.fields();
+    return fields == null
+        ? kind.namesFor(originals)
+        : fields.added().stream().map(TableFields.NewField::name).toList();
   }
 
   private Kept keptOf(Footer footer) {
     boolean copies = layout != Layout.NEW_COLUMN_ONLY;
+    FieldsInFile ofTable =
+        source.fields() == null ? null : new FieldsInFile(footer, source.fields());
+    List<String> names = ofTable == null ? newNames() : ofTable.newNames();
     if (copies) {
-      Columns.checkAbsent(source, footer.names(), newNames());
+      Columns.checkAbsent(source, footer.names(), names);
     }
     try {
       // Before the removal, as no new column may take the id of one that is left out.
       Map<String, Integer> newFieldIds =
-          FieldIds.forNew(newNames(), Objects.requireNonNull(footer.metadata().schema), copies);
+          ofTable == null
+              ? FieldIds.forNew(names, Objects.requireNonNull(footer.metadata().schema), copies)
+              : ofTable.newIds();
       if (copies) {
-        prepareToCopy(footer);
+        prepareToCopy(footer, ofTable);
       }
-      return new Kept(footer.metadata(), newFieldIds);
+      return new Kept(footer.metadata(), names, newFieldIds);
     } catch (BadData e) {
       throw source.invalid(e.problem());
     }
   }
 
-  private void prepareToCopy(Footer footer) {
+  private void prepareToCopy(Footer footer, @Nullable FieldsInFile ofTable) {
     // The output has our layout, in which a copied mark could pass for the chunks' own.
     copiedMarks.forEach(column -> FooterMarks.seal(footer.metadata(), column, MarkSeals.OF_COPY));
     try (RangeReader file = new RangeReader(source)) {
       ChunkLengths.mend(footer, file);
     }
-    if (layout == Layout.WITHOUT_ORIGINALS) {
+    if (ofTable != null) {
+      ofTable.removeUnwanted();
+    } else if (layout == Layout.WITHOUT_ORIGINALS) {
       originals.forEach(column -> ColumnRemoval.remove(footer, column));
     }
     // Fails if a column's type is newer than the library, which then can't write it.
@@ -94,18 +107,16 @@ final class ParquetRewrite implements Rewrite {
 
   @Override
   public void writeCodes(Destination to, Cells<Codes> codes) throws IOException {
-    write(
-        to,
-        () -> to.marksOf(newNames()),
-        (column, section) -> new CodeEncoder(codes.of(column, section)));
+    write(to, to::marksOf, (column, section) -> new CodeEncoder(codes.of(column, section)));
   }
 
   @Override
   public void writeValues(Destination to, Cells<Strings> values) throws IOException {
-    write(to, Map::of, (column, section) -> new ValueEncoder(values.of(column, section)));
+    write(to, _ -> Map.of(), (column, section) -> new ValueEncoder(values.of(column, section)));
   }
 
-  private void write(Destination to, Supplier<Map<String, String>> marks, Encoders encoders)
+  private void write(
+      Destination to, Function<List<String>, Map<String, String>> marks, Encoders encoders)
       throws IOException {
     Kept kept = keptTable.take();
     boolean copies = layout != Layout.NEW_COLUMN_ONLY;
@@ -114,7 +125,7 @@ final class ParquetRewrite implements Rewrite {
             ? new TableWriter(to.out(), kept.metadata, kept.newFieldIds)
             : new TableWriter(to.out(), kept.newFieldIds);
     List<TableWriter.Column> added =
-        newNames().stream().map(name -> table.addColumn(name, kind)).toList();
+        kept.newNames.stream().map(name -> table.addColumn(name, kind)).toList();
     List<List<RowGroup>> sections = Section.groupsOf(kept.metadata);
     List<SectionPages> allPages = new ArrayList<>();
     for (int i = 0; i < sections.size() * added.size(); i++) {
@@ -145,7 +156,7 @@ final class ParquetRewrite implements Rewrite {
         }
       }
       source.checkUnchanged();
-      table.finish(marks.get());
+      table.finish(marks.apply(kept.newNames));
     } catch (BadData e) {
       throw source.invalid(e.problem());
     } finally {

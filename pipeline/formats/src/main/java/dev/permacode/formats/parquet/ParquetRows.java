@@ -44,12 +44,14 @@ class ParquetRows implements TableFile {
 
   @Override
   public final Map<String, List<String>> marks() {
-    return marks;
+    // A table says itself whose codes it has. A footer's marks go by names that may be another
+    // column's now.
+    return source.fields() == null ? marks : Map.of();
   }
 
   @Override
   public final Map<String, List<String>> copiedMarks() {
-    return copiedMarks;
+    return source.fields() == null ? copiedMarks : Map.of();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.TableFields;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,16 +16,20 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.SortingColumn;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.jspecify.annotations.Nullable;
@@ -84,17 +89,8 @@ final class TableWriter {
     private long expandedBytes;
     private Page.Summary summary = Page.Summary.NO_ROWS;
 
-    private Column(String name, NewColumn kind) {
-      boolean codes = kind == NewColumn.CODE;
-      element =
-          new SchemaElement(name)
-              .setType(codes ? Type.INT64 : Type.BYTE_ARRAY)
-              .setRepetition_type(FieldRepetitionType.OPTIONAL);
-      if (!codes) {
-        element
-            .setConverted_type(ConvertedType.UTF8)
-            .setLogicalType(LogicalType.STRING(new StringType()));
-      }
+    private Column(SchemaElement element) {
+      this.element = element;
     }
 
     void write(Page page) throws IOException {
@@ -108,7 +104,7 @@ final class TableWriter {
       summary = summary.plus(page.summary());
     }
 
-    void becomeBinary() {
+    private void becomeBinary() {
       element.unsetConverted_type();
       element.unsetLogicalType();
     }
@@ -146,7 +142,38 @@ final class TableWriter {
   }
 
   Column addColumn(String name, NewColumn kind) {
-    Column column = new Column(name, kind);
+    return addColumn(name, kind == NewColumn.CODE ? TableFields.Kind.LONG : TableFields.Kind.TEXT);
+  }
+
+  private static SchemaElement elementOf(String name, TableFields.Kind kind) {
+    SchemaElement element =
+        new SchemaElement(name).setRepetition_type(FieldRepetitionType.OPTIONAL);
+    return switch (kind) {
+      case TEXT ->
+          element
+              .setType(Type.BYTE_ARRAY)
+              .setConverted_type(ConvertedType.UTF8)
+              .setLogicalType(LogicalType.STRING(new StringType()));
+      case BINARY -> element.setType(Type.BYTE_ARRAY);
+      case LONG -> element.setType(Type.INT64);
+      case DATE ->
+          element
+              .setType(Type.INT32)
+              .setConverted_type(ConvertedType.DATE)
+              .setLogicalType(LogicalType.DATE(new DateType()));
+      case TIMESTAMP, INSTANT ->
+          element
+              .setType(Type.INT64)
+              .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
+              .setLogicalType(
+                  LogicalType.TIMESTAMP(
+                      new TimestampType(
+                          kind == TableFields.Kind.INSTANT, TimeUnit.MICROS(new MicroSeconds()))));
+    };
+  }
+
+  Column addColumn(String name, TableFields.Kind kind) {
+    Column column = new Column(elementOf(name, kind));
     Integer fieldId = newFieldIds.get(name);
     if (fieldId != null) {
       column.element.setField_id(fieldId);

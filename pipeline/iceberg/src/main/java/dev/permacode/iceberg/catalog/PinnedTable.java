@@ -1,12 +1,24 @@
 package dev.permacode.iceberg.catalog;
 
+import dev.permacode.iceberg.io.LocationFileIO;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
@@ -42,6 +54,18 @@ public final class PinnedTable {
 
   public FileIO io() {
     return operations.io();
+  }
+
+  /**
+   * For those of the library's calls that take a table. No commit through it reaches the catalog.
+   */
+  public Table asTable() {
+    return new BaseTable(new DraftOperations(operations, metadata), name.toString());
+  }
+
+  /** One of its files, with the keys that its catalog vended. */
+  public Location locate(String path) {
+    return ((LocationFileIO) io()).locate(path);
   }
 
   /** Where a new data file of this name belongs. */
@@ -102,5 +126,37 @@ public final class PinnedTable {
    */
   public void commit(TableMetadata next) {
     operations.commit(metadata, next);
+  }
+
+  /** The statistics of some of {@code main}'s files, by path. Only their own manifests are read. */
+  public Map<String, Metrics> metricsOf(Collection<FileScanTask> files) {
+    Set<String> paths = files.stream().map(it -> it.file().location()).collect(Collectors.toSet());
+    Set<String> manifests =
+        files.stream().map(it -> it.file().manifestLocation()).collect(Collectors.toSet());
+    Map<String, Metrics> found = new HashMap<>();
+    for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(io())) {
+      if (manifests.contains(manifest.path())) {
+        try (ManifestReader<DataFile> reader =
+            ManifestFiles.read(manifest, io(), metadata.specsById())) {
+          for (DataFile file : reader) {
+            if (paths.contains(file.location())) {
+              found.put(
+                  file.location(),
+                  new Metrics(
+                      file.recordCount(),
+                      file.columnSizes(),
+                      file.valueCounts(),
+                      file.nullValueCounts(),
+                      file.nanValueCounts(),
+                      file.lowerBounds(),
+                      file.upperBounds()));
+            }
+          }
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return found;
   }
 }

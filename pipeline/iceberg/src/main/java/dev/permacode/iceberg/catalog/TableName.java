@@ -17,11 +17,6 @@ public record TableName(String catalog, TableIdentifier identifier) {
   private static final Pattern WHOLE =
       Pattern.compile("(?i)iceberg://(%s)/((?:%2$s)(?:\\.(?:%2$s))+)/?".formatted(PLAIN, PART));
 
-  /** Also if it is misspelled, as with the one slash that Python's path classes leave. */
-  public static boolean isMeant(String text) {
-    return text.matches("(?is)iceberg:/.*");
-  }
-
   public static TableName parse(String text) {
     Matcher whole = WHOLE.matcher(text);
     if (!whole.matches()) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -111,5 +112,17 @@ public final class LocationFileIO implements FileIO, SupportsStorageCredentials 
     return failure instanceof NoSuchFileException
         ? new NotFoundException(failure, "%s", FileErrors.reason(failure))
         : new UncheckedIOException(FileErrors.reason(failure), failure);
+  }
+
+  /** The folders to flush once this file has been made, along with any that it needs. */
+  public static List<Location> foldersThatGain(Location file) throws IOException {
+    List<Location> folders = new ArrayList<>();
+    for (Location above = file.parent(); above instanceof LocalFile; above = above.parent()) {
+      folders.add(above);
+      if (above.isFolder()) {
+        break;
+      }
+    }
+    return folders;
   }
 }

@@ -1,13 +1,11 @@
 package dev.permacode.iceberg.io;
 
 import dev.permacode.store.Audience;
-import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.iceberg.io.InputFile;
@@ -64,7 +62,7 @@ record LocationOutputFile(String location, Location file) implements OutputFile 
   }
 
   private void store(byte[] bytes) throws IOException {
-    List<Location> changed = foldersThatGainAnEntry();
+    List<Location> changed = LocationFileIO.foldersThatGain(file);
     // After a lost answer, the file that is in the way is this call's own.
     if (!file.create(Audience.EVERYONE, bytes) && !holds(bytes)) {
       throw new FileAlreadyExistsException(location);
@@ -72,17 +70,6 @@ record LocationOutputFile(String location, Location file) implements OutputFile 
     for (Location folder : changed) {
       folder.flush();
     }
-  }
-
-  private List<Location> foldersThatGainAnEntry() throws IOException {
-    List<Location> folders = new ArrayList<>();
-    for (Location above = file.parent(); above instanceof LocalFile; above = above.parent()) {
-      folders.add(above);
-      if (above.isFolder()) {
-        break;
-      }
-    }
-    return folders;
   }
 
   private boolean holds(byte[] bytes) throws IOException {

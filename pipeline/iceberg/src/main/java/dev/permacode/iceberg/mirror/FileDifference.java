@@ -24,6 +24,9 @@ import org.apache.iceberg.FileScanTask;
 record FileDifference<U extends View.Unit>(
     List<U> missing, List<DataFile> stale, List<DataFile> kept, List<DataFile> outside) {
 
+  /** Each takes memory while its step lasts, however small it is. */
+  private static final int MOST_UNITS_IN_A_STEP = 4096;
+
   static <U extends View.Unit> FileDifference<U> between(
       List<U> units, List<FileScanTask> files, Bound bound, Predicate<Stamp> isCurrent) {
     Map<String, U> missing = new LinkedHashMap<>();
@@ -73,7 +76,7 @@ record FileDifference<U extends View.Unit>(
   List<U> nextUnits(long budgetBytes) {
     int count = 0;
     for (long bytes = 0; count < missing.size() && bytes < budgetBytes; count++) {
-      bytes += missing.get(count).bytes();
+      bytes += Math.max(missing.get(count).bytes(), budgetBytes / MOST_UNITS_IN_A_STEP);
     }
     return missing.subList(0, count);
   }

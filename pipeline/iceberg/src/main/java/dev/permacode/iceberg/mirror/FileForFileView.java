@@ -3,21 +3,29 @@ package dev.permacode.iceberg.mirror;
 import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 import static org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.StructProjection;
 
 /**
  * The source with some more columns, file for file, as loading, encoding and decoding make it. The
@@ -35,8 +43,12 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
    */
   public record AddedColumn(String name, Type.PrimitiveType type, int fromId) {}
 
-  /** One of the source's data files, with the delete files that apply to it. */
-  public record SourceFile(FileScanTask task) implements View.Unit {
+  /**
+   * One of the source's data files, with the delete files that apply to it.
+   *
+   * @param spec the file's own, less the fields of columns that the target lacks
+   */
+  public record SourceFile(FileScanTask task, PartitionSpec spec) implements View.Unit {
     @Override
     public String key() {
       return UnitKeys.of(task);
@@ -47,22 +59,27 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
       return task.file().fileSizeInBytes();
     }
 
-    @Override
-    public PartitionSpec spec() {
-      return task.spec();
+    /** Its values for the fields of {@link #spec}. */
+    public StructLike partition() {
+      return StructProjection.create(task.spec().partitionType(), spec.partitionType())
+          .wrap(task.partition());
     }
   }
 
   private final PinnedTable source;
   private final String work;
   private final List<AddedColumn> added;
+  private final boolean dropsOriginals;
 
   /**
    * Refuses a source that can't take the columns.
    *
    * @param work the command, and those of its options that change what it writes
+   * @param dropsOriginals whether the target lacks the columns that the new ones are made from
    */
-  protected FileForFileView(PinnedTable source, String work, List<AddedColumn> added) {
+  protected FileForFileView(
+      PinnedTable source, String work, List<AddedColumn> added, boolean dropsOriginals) {
+    this.dropsOriginals = dropsOriginals;
     this.source = source;
     this.work = work;
     this.added = List.copyOf(added);
@@ -74,7 +91,7 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
             "%s has lost the column that %s is made from.".formatted(source.name(), column.name));
       } else if (schema.caseInsensitiveFindField(column.name) != null) {
         throw TableRefusal.unsupported(
-            "%s has a column %s already. Choose another name for the new one."
+            "%s has a column %s already. Rename that one, since the new column takes its name."
                 .formatted(source.name(), column.name));
       }
     }
@@ -85,7 +102,7 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
     return (source.metadata().lastColumnId() / ID_BLOCK + 1) * ID_BLOCK + 1 + position;
   }
 
-  private List<NestedField> addedFields() {
+  protected final List<NestedField> addedFields() {
     List<NestedField> fields = new ArrayList<>();
     added.forEach(
         column ->
@@ -93,22 +110,65 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
     return fields;
   }
 
+  /** It has no names, so the new columns are renamed along with the source's. */
   @Override
   public final String recipe() {
     String columns =
         added.stream()
-            .map(column -> "field " + column.fromId + " as " + column.name + " " + column.type)
+            .map(column -> "field " + column.fromId + " as " + column.type)
             .collect(Collectors.joining(", "));
-    return work + " " + source.metadata().uuid() + "; " + columns + "; ids from " + idOfAdded(0);
+    return work
+        + (dropsOriginals ? " and drop " : " ")
+        + source.metadata().uuid()
+        + "; "
+        + columns
+        + "; ids from "
+        + idOfAdded(0);
   }
 
   @Override
   public final TargetShape shape() {
     TableMetadata from = source.metadata();
-    List<NestedField> columns = new ArrayList<>(from.schema().columns());
-    columns.addAll(addedFields());
+    Schema schema = schema();
+    Map<String, String> properties = new HashMap<>(nameMapping());
+    properties.putAll(
+        MirroredTable.codeFields(
+            addedFields().stream()
+                .filter(it -> it.type().equals(Types.LongType.get()))
+                .map(NestedField::fieldId)
+                .toList()));
     return new TargetShape(
-        Math.max(2, from.formatVersion()), new Schema(columns), from.spec(), nameMapping());
+        Math.max(2, from.formatVersion()), schema, narrowed(from.spec(), schema), properties);
+  }
+
+  private Schema schema() {
+    List<NestedField> columns = new ArrayList<>(kept(source.metadata().schema().columns()));
+    columns.addAll(addedFields());
+    return new Schema(columns);
+  }
+
+  /** No struct may be empty, so one goes with its only field. */
+  private List<NestedField> kept(List<NestedField> fields) {
+    List<NestedField> kept = new ArrayList<>();
+    for (NestedField field : fields) {
+      if (dropsOriginals && field.type().isStructType()) {
+        List<NestedField> inner = kept(field.type().asStructType().fields());
+        if (!inner.isEmpty()) {
+          kept.add(NestedField.from(field).ofType(Types.StructType.of(inner)).build());
+        }
+      } else if (!dropsOriginals || added.stream().noneMatch(it -> it.fromId == field.fieldId())) {
+        kept.add(field);
+      }
+    }
+    return kept;
+  }
+
+  /** JSON is the library's only public way to a spec whose fields keep their ids. */
+  private static PartitionSpec narrowed(PartitionSpec spec, Schema schema) {
+    JsonNode json = JsonUtil.parse(PartitionSpecParser.toJson(spec), node -> node);
+    ((ArrayNode) json.get("fields"))
+        .removeIf(field -> schema.findField(field.get("source-id").asInt()) == null);
+    return PartitionSpecParser.fromJson(schema, json);
   }
 
   /**
@@ -120,32 +180,31 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
     if (json == null) {
       return Map.of();
     }
-    NameMapping mapping = NameMappingParser.fromJson(json);
-    List<MappedField> fields = new ArrayList<>(mapping.asMappedFields().fields());
+    List<MappedField> fields =
+        new ArrayList<>(NameMappingParser.fromJson(json).asMappedFields().fields());
     for (NestedField field : addedFields()) {
-      if (mapping.find(field.name()) != null) {
-        throw TableRefusal.unsupported(
-            "Older files of %s may have a column %s. Choose another name for the new one."
-                .formatted(source.name(), field.name()));
-      }
-      fields.add(MappedField.of(field.fieldId(), field.name()));
+      fields.add(MappedField.of(field.fieldId(), TableFields.nameById(field.fieldId())));
     }
     return Map.of(DEFAULT_NAME_MAPPING, NameMappingParser.toJson(NameMapping.of(fields)));
   }
 
   @Override
   public final Map<String, String> summary() {
-    Snapshot at = source.head(MAIN_BRANCH);
-    return Map.of(
-        "permacode.source-snapshot", at == null ? "none" : Long.toString(at.snapshotId()),
-        "permacode.source-millis", at == null ? "0" : Long.toString(at.timestampMillis()));
+    return SourceSnapshot.summaryFor(source);
   }
 
   @Override
   public List<SourceFile> units(Bound bound) {
+    Schema schema = schema();
+    Map<Integer, PartitionSpec> specs = new HashMap<>();
     return source.files(MAIN_BRANCH).stream()
         .filter(bound.selector())
-        .map(SourceFile::new)
+        .map(
+            task ->
+                new SourceFile(
+                    task,
+                    specs.computeIfAbsent(
+                        task.spec().specId(), _ -> narrowed(task.spec(), schema))))
         .toList();
   }
 }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Load or create the target, and only then take the view.
  *   <li>Refuse another recipe and, without leave to rebuild, others' changes and lost history.
+ *   <li>Stop if {@code main} says that it was made from this very view.
  *   <li>Compare the view's units with the files of the staging branch, if that forked from today's
  *       {@code main}, or else with those of {@code main}.
  *   <li>If a branch is needed or the target's shape must change, commit that alone.
@@ -69,7 +70,7 @@ public final class Mirror<U extends View.Unit> {
    * @param changed false if the last step found the target up to date
    * @param filesOfOthers those of the removed files that another program wrote, as by compacting
    */
-  public record Result(boolean changed, int unitsMade, int filesRemoved, int filesOfOthers) {}
+  public record Result(boolean changed, int filesMade, int filesRemoved, int filesOfOthers) {}
 
   enum Outcome {
     UP_TO_DATE,
@@ -90,7 +91,7 @@ public final class Mirror<U extends View.Unit> {
   /** The dictionaries' versions in this run's first view. */
   private @Nullable List<Long> versionsAtStart;
 
-  private int unitsMade;
+  private int filesMade;
   private int filesRemoved;
   private int filesOfOthers;
 
@@ -112,9 +113,42 @@ public final class Mirror<U extends View.Unit> {
   public Result run() {
     Outcome outcome = Outcome.AGAIN;
     while (outcome == Outcome.AGAIN) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw PermacodeException.unavailable("Interrupted.");
+      }
       outcome = step();
     }
-    return new Result(outcome == Outcome.PUBLISHED, unitsMade, filesRemoved, filesOfOthers);
+    return new Result(outcome == Outcome.PUBLISHED, filesMade, filesRemoved, filesOfOthers);
+  }
+
+  /**
+   * What a run would do. It changes nothing.
+   *
+   * @param firstStep those of the missing units that one step would make
+   */
+  public record Preview<U extends View.Unit>(
+      View<U> view, int unitsMissing, List<U> firstStep, int filesStale) {}
+
+  /** It refuses what the first step of {@link #run} would, before that makes any file. */
+  public Preview<U> preview() {
+    Optional<MirroredTable> target = catalog.find(name).map(MirroredTable::new);
+    View<U> view = views.get();
+    checkBound(view);
+    target.ifPresent(found -> checkOwnership(found, view));
+    List<FileScanTask> files =
+        target
+            .map(
+                found ->
+                    found.table().files(found.stagedBound().isPresent() ? STAGING : MAIN_BRANCH))
+            .orElse(List.of());
+    FileDifference<U> difference =
+        FileDifference.between(view.units(view.bound()), files, view.bound(), currentStamps(view));
+    target.ifPresent(found -> checkNoneIsLost(difference.outside(), found, view));
+    return new Preview<>(
+        view,
+        difference.missing().size(),
+        difference.nextUnits(options.stepBytes),
+        difference.stale().size());
   }
 
   Outcome step() {
@@ -128,7 +162,7 @@ public final class Mirror<U extends View.Unit> {
       View<U> view = views.get();
       MirroredTable target = new MirroredTable(found.get());
       checkOwnership(target, view);
-      return resumeOrStart(target, view);
+      return target.surelyMatches(view) ? Outcome.UP_TO_DATE : resumeOrStart(target, view);
     } catch (NotFoundException expired) {
       tries.countSetback(expired);
       return Outcome.AGAIN;
@@ -226,16 +260,16 @@ public final class Mirror<U extends View.Unit> {
       tries.countSetback("a dictionary lost versions, or was replaced, while files were made");
       return Outcome.AGAIN;
     }
+    List<DataFile> after =
+        Stream.concat(difference.kept().stream(), made.files().stream()).toList();
     if (isLast) {
-      List<DataFile> after =
-          Stream.concat(difference.kept().stream(), made.files().stream()).toList();
       checkNothingIsEmptied(table, resumes ? table.files(MAIN_BRANCH) : files, after, view, bound);
     }
     Step step = new Step(resumes, bound, difference.stale(), made.files(), made.mark());
-    if (!commit(target, step, isLast, view)) {
+    if (!commit(target, step, isLast, view, after)) {
       return Outcome.AGAIN;
     }
-    unitsMade += units.size();
+    filesMade += made.files().size();
     countRemoved(difference.stale());
     return isLast ? Outcome.PUBLISHED : Outcome.AGAIN;
   }
@@ -342,7 +376,8 @@ public final class Mirror<U extends View.Unit> {
     return made;
   }
 
-  private boolean commit(MirroredTable planned, Step step, boolean isLast, View<U> view) {
+  private boolean commit(
+      MirroredTable planned, Step step, boolean isLast, View<U> view, List<DataFile> after) {
     MirroredTable now;
     try {
       now = new MirroredTable(planned.table().refresh());
@@ -354,8 +389,12 @@ public final class Mirror<U extends View.Unit> {
       tries.countSetback("another program or run changed it meanwhile");
       return false;
     }
+    boolean hasMisses =
+        after.stream()
+            .flatMap(file -> UnitFile.of(file).stream())
+            .anyMatch(it -> it.stamp().hasMisses());
     return tries.commit(
-        now.table(), isLast ? now.publishing(step, view.summary()) : now.staging(step));
+        now.table(), isLast ? now.publishing(step, view, hasMisses) : now.staging(step));
   }
 
   private void countRemoved(List<DataFile> files) {

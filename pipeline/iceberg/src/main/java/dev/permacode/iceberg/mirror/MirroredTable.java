@@ -2,6 +2,7 @@ package dev.permacode.iceberg.mirror;
 
 import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 
+import dev.permacode.client.Mark;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.FileScanTask;
@@ -37,6 +39,15 @@ public record MirroredTable(PinnedTable table) {
   /** In each snapshot's summary: the bound that it was made within. */
   static final String SINCE = "permacode.since";
 
+  /** A property: the field ids of the columns of codes, in the order of the marks. */
+  static final String CODE_FIELDS = "permacode.code-fields";
+
+  /** In a published snapshot's summary: the dictionaries' last erasures, if they count. */
+  static final String ERASURES = "permacode.erasures";
+
+  /** In a published snapshot's summary: whether a file within its bound has misses. */
+  static final String HAS_MISSES = "permacode.has-misses";
+
   /**
    * The change that one step makes to the target's files.
    *
@@ -45,13 +56,36 @@ public record MirroredTable(PinnedTable table) {
   record Step(
       boolean resumes, Bound bound, List<DataFile> stale, List<DataFile> added, TableMark mark) {}
 
-  String recipe() {
+  public String recipe() {
     return table.metadata().property(RECIPE, "");
   }
 
   /** Empty until the table is first published. */
   Optional<TableMark> mark() {
     return property(MARK);
+  }
+
+  /** The property of a target whose codes are in these columns, in the order of its marks. */
+  public static Map<String, String> codeFields(List<Integer> ids) {
+    return ids.isEmpty()
+        ? Map.of()
+        : Map.of(CODE_FIELDS, ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  /**
+   * The mark of a column, if it has codes of ours. {@link #markOf} tells whether it covers the
+   * files.
+   */
+  public Optional<Mark> markOfField(int id) {
+    int position =
+        List.of(table.metadata().property(CODE_FIELDS, "").split(","))
+            .indexOf(Integer.toString(id));
+    return position < 0 ? Optional.empty() : mark().map(all -> all.marks().get(position));
+  }
+
+  /** What our last snapshot was made from, unless that has expired. */
+  public Optional<SourceSnapshot> source() {
+    return lastOwnSnapshot().flatMap(own -> SourceSnapshot.in(own.summary()));
   }
 
   private Optional<TableMark> property(String key) {
@@ -98,7 +132,7 @@ public record MirroredTable(PinnedTable table) {
   }
 
   /** It misses a change whose snapshot has expired, which the step then undoes without asking. */
-  boolean wasChangedByOthers() {
+  public boolean wasChangedByOthers() {
     return lastOnMain(each -> isOwn(each) || !DataOperations.REPLACE.equals(each.operation()))
         .filter(change -> !isOwn(change))
         .isPresent();
@@ -135,9 +169,29 @@ public record MirroredTable(PinnedTable table) {
     return main != null
         && isOwn(main)
         && table.head(STAGING) == null
-        && main.summary().entrySet().containsAll(view.summary().entrySet())
+        && main.summary().entrySet().containsAll(summaryOf(view).entrySet())
         && !view.mark().hasLost(TableMark.parse(Objects.requireNonNull(main.summary().get(MARK))))
         && mark().filter(mark -> !view.mark().hasLost(mark)).isPresent();
+  }
+
+  private static Map<String, String> summaryOf(View<?> view) {
+    Map<String, String> summary = new HashMap<>(view.summary());
+    if (!view.lastErasures().isEmpty()) {
+      summary.put(ERASURES, view.lastErasures().toString());
+    }
+    return summary;
+  }
+
+  /** Whether {@code main} is known to have the view's files, without a look at any manifest. */
+  boolean surelyMatches(View<?> view) {
+    Snapshot main = table.head(MAIN_BRANCH);
+    if (main == null || !describes(view)) {
+      return false;
+    }
+    Bound published = Bound.parse(Objects.requireNonNull(main.summary().get(SINCE)));
+    return published.widenedTo(view.bound()).equals(published)
+        && "false".equals(main.summary().get(HAS_MISSES))
+        && view.shape().applyTo(table.metadata(), List.of()).changes().isEmpty();
   }
 
   /** Whether a step that was planned on the other holds on this. An expiry needn't cost a step. */
@@ -161,7 +215,9 @@ public record MirroredTable(PinnedTable table) {
   }
 
   /** The metadata with the step, and any staged before it, on {@code main}. */
-  TableMetadata publishing(Step step, Map<String, String> summary) {
+  TableMetadata publishing(Step step, View<?> view, boolean hasMisses) {
+    Map<String, String> summary = summaryOf(view);
+    summary.put(HAS_MISSES, Boolean.toString(hasMisses));
     String branch = step.resumes ? STAGING : MAIN_BRANCH;
     TableMetadata drafted = draft(step, branch, summary);
     // A property can't be a commit's condition, so these change only when main does.

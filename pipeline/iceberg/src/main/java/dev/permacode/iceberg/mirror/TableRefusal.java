@@ -1,8 +1,12 @@
 package dev.permacode.iceberg.mirror;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.iceberg.catalog.TableName;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
 import java.util.SortedSet;
 import java.util.stream.Collectors;
+import org.apache.iceberg.exceptions.NotFoundException;
 
 /** The target's rows are as they were, and a person must decide. The message says how to go on. */
 public final class TableRefusal extends RuntimeException {
@@ -104,5 +108,18 @@ public final class TableRefusal extends RuntimeException {
     return partitions.stream()
         .limit(PARTITIONS_NAMED)
         .collect(Collectors.joining(", ", "", more > 0 ? " and " + more + " more" : ""));
+  }
+
+  /** Runs a command's work, so that it fails as other commands do. */
+  public static <R> R explaining(Parallel.Pending<R> work)
+      throws IOException, InterruptedException {
+    try {
+      return work.get();
+    } catch (TableRefusal refusal) {
+      throw PermacodeException.invalid(String.valueOf(refusal.getMessage()));
+    } catch (NotFoundException gone) {
+      throw PermacodeException.unavailable(
+          gone.getMessage() + ". If its snapshot has just expired, run the command again.");
+    }
   }
 }

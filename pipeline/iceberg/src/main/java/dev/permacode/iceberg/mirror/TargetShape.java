@@ -20,7 +20,7 @@ public record TargetShape(
   private static final int NEWEST_FORMAT_VERSION = 3;
 
   /** Refuses a table, whether source or target, whose files this release can't read or write. */
-  static void checkSupported(Object name, TableMetadata table) {
+  public static void checkSupported(Object name, TableMetadata table) {
     if (table.formatVersion() > NEWEST_FORMAT_VERSION) {
       throw TableRefusal.unsupported(
           "%s has Iceberg's format version %d, and this release knows only up to %d."
@@ -46,10 +46,6 @@ public record TargetShape(
     units.forEach(unit -> specs.add(unit.spec()));
     for (PartitionSpec needed : specs) {
       if (specLike(needed, base).isEmpty()) {
-        if (needed.fields().stream().anyMatch(part -> schema.findField(part.sourceId()) == null)) {
-          throw TableRefusal.unsupported(
-              "Some of the source's files are partitioned by a dropped column. Compact them first.");
-        }
         next.addPartitionSpec(needed.toUnbound());
       }
     }

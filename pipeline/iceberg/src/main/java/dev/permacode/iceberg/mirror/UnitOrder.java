@@ -27,6 +27,10 @@ public final class UnitOrder<U extends View.Unit> {
     return TargetShape.specLike(unit.spec(), target.metadata()).orElseThrow();
   }
 
+  public PinnedTable target() {
+    return target;
+  }
+
   /** The target's files, with the keys that its catalog vended. */
   public FileIO io() {
     return target.io();

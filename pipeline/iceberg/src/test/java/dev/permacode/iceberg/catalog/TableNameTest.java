@@ -3,6 +3,7 @@ package dev.permacode.iceberg.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.store.Locations;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,7 @@ class TableNameTest {
         "iceberg://me:hunter2@host/ads.events"
       })
   void aMisspelledNameIsNoPathAndGetsTheForm(String text) {
-    assertThat(TableName.isMeant(text)).isTrue();
+    assertThat(Locations.namesATable(text)).isTrue();
     assertThatThrownBy(() -> TableName.parse(text))
         .hasMessageContaining("iceberg://CATALOG/NAMESPACE.TABLE")
         .hasMessageNotContaining("hunter2");
@@ -40,7 +41,7 @@ class TableNameTest {
 
   @Test
   void pathsAreNotTables() {
-    assertThat(TableName.isMeant("iceberg/events")).isFalse();
-    assertThat(TableName.isMeant("s3://iceberg:/events")).isFalse();
+    assertThat(Locations.namesATable("iceberg/events")).isFalse();
+    assertThat(Locations.namesATable("s3://iceberg:/events")).isFalse();
   }
 }

@@ -34,7 +34,11 @@ class MirrorOnDiskTest {
   /** Writes no rows. A file is known by how many it is said to have. */
   private static final class CountsOnly extends FileForFileView {
     CountsOnly(PinnedTable source) {
-      super(source, "load", List.of(new AddedColumn("code", Types.LongType.get(), ModelRow.USER)));
+      super(
+          source,
+          "load",
+          List.of(new AddedColumn("code", Types.LongType.get(), ModelRow.USER)),
+          false);
     }
 
     @Override

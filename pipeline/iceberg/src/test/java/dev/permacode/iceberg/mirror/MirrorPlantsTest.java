@@ -63,7 +63,7 @@ class MirrorPlantsTest {
               "steps go straight to main",
               "Mirror",
               ": now.staging(step)",
-              ": now.publishing(step, view.summary())",
+              ": now.publishing(step, view, hasMisses)",
               "rows",
               0),
           new Bug(
@@ -83,8 +83,8 @@ class MirrorPlantsTest {
           new Bug(
               "files are deleted after a failed commit",
               "Mirror",
-              "if (!commit(target, step, isLast, view)) {",
-              "if (!commit(target, step, isLast, view)) { made.files().forEach(file -> table.io().deleteFile(file.location()));",
+              "if (!commit(target, step, isLast, view, after)) {",
+              "if (!commit(target, step, isLast, view, after)) { made.files().forEach(file -> table.io().deleteFile(file.location()));",
               "a live file has gone",
               1),
           new Bug(
@@ -177,7 +177,14 @@ class MirrorPlantsTest {
               "stamp.hasMisses()",
               "false",
               "a value that has a code",
-              18));
+              18),
+          new Bug(
+              "an unchanged source hides misses",
+              "MirroredTable",
+              "\"false\".equals(main.summary().get(HAS_MISSES))",
+              "true",
+              "a value that has a code",
+              43));
 
   @ParameterizedTest
   @FieldSource("BUGS")

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.mirror.Mirror.Options;
 import dev.permacode.iceberg.mirror.Mirror.Result;
 import dev.permacode.iceberg.mirror.TableRefusal.Reason;
@@ -170,6 +171,20 @@ class MirrorTest {
   }
 
   @Test
+  void anUnchangedSourceCostsNoPlanButHidesNoWiderBoundOrErasure() {
+    run(LOAD, since(3), PLAIN);
+    assertThat(run(LOAD)).isEqualTo(new Result(true, 2, 0, 0));
+    run(DECODE);
+    lake.dictionary.erase("a");
+    assertThat(run(DECODE)).isEqualTo(new Result(true, 3, 3, 0));
+
+    for (Table table : List.of(lake.table(EVENTS), target(LOAD))) {
+      table.io().deleteFile(table.currentSnapshot().manifestListLocation());
+    }
+    assertThat(run(LOAD, since(2), PLAIN).changed()).isFalse();
+  }
+
+  @Test
   void decodedValuesTakeNoBound() {
     run(LOAD);
     assertRefused(() -> run(DECODE, since(2), PLAIN), Reason.UNSUPPORTED, "erased values");
@@ -189,7 +204,7 @@ class MirrorTest {
           assertThat(size).as("loads during one run").isLessThan(20);
           lake.dictionary.load(List.of("other" + size));
         };
-    assertThat(run(ENCODE, Bound.ALL, IN_STEPS).unitsMade()).isEqualTo(3);
+    assertThat(run(ENCODE, Bound.ALL, IN_STEPS).filesMade()).isEqualTo(3);
     assertThat(run(ENCODE)).isEqualTo(new Result(true, 2, 2, 0));
   }
 
@@ -204,7 +219,7 @@ class MirrorTest {
     assertThatThrownBy(() -> run(LOAD, Bound.ALL, IN_STEPS)).hasMessage("killed");
     assertThat(users(LOAD)).isEmpty();
     whileMaking = () -> {};
-    assertThat(run(LOAD).unitsMade()).isEqualTo(1);
+    assertThat(run(LOAD).filesMade()).isEqualTo(1);
     assertThat(target(LOAD).refs()).containsOnlyKeys("main");
     assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
   }
@@ -281,12 +296,13 @@ class MirrorTest {
   void theNameMappingGainsTheNewColumn() {
     String key = "schema.name-mapping.default";
     String mapping = "[{\"field-id\": 2, \"names\": [\"user\", \"%s\"]}]";
+    // Older files may have another column by the new one's name.
     lake.table(EVENTS).updateProperties().set(key, mapping.formatted("code")).commit();
-    assertRefused(() -> run(LOAD), Reason.UNSUPPORTED, "Older files", "code");
-    lake.table(EVENTS).updateProperties().set(key, mapping.formatted("uid")).commit();
     run(LOAD);
     NameMapping copied = NameMappingParser.fromJson(target(LOAD).properties().get(key));
-    assertThat(List.of(copied.find("uid").id(), copied.find("code").id()))
+    assertThat(
+            List.of(
+                copied.find("code").id(), copied.find(TableFields.nameById(ModelRow.CODE)).id()))
         .containsExactly(USER, ModelRow.CODE);
   }
 

@@ -69,7 +69,7 @@ enum ModelCommand {
     private final Edition seen;
 
     Copy(ModelCommand command, ModelLake lake, PinnedTable source, Bound bound, Runnable pause) {
-      super(source, command.name(), List.of(columnOf(command)));
+      super(source, command.name(), List.of(columnOf(command)), false);
       this.command = command;
       this.lake = lake;
       this.source = source;

@@ -75,7 +75,8 @@ record Drafting(
         audiences.of(file),
         writer.flushes(),
         plan.fingerprintOf(file).map(OutputPlan.Fingerprint::isOfWholeFile).orElse(true),
-        writer.manyDraftsIn(folder));
+        writer.manyDraftsIn(folder),
+        null);
   }
 
   /** The time of a small file goes on waiting for its store. */

@@ -1,4 +1,4 @@
-package dev.permacode.cli.support;
+package dev.permacode.pipeline.support;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,0 +1,98 @@
+package dev.permacode.iceberg.commands;
+
+import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Columns;
+import dev.permacode.iceberg.catalog.Catalogs;
+import dev.permacode.iceberg.catalog.PinnedTable;
+import dev.permacode.iceberg.catalog.TableName;
+import dev.permacode.iceberg.mirror.MirroredTable;
+import dev.permacode.iceberg.mirror.SourceSnapshot;
+import dev.permacode.iceberg.mirror.TargetShape;
+import dev.permacode.iceberg.rows.TableColumn;
+import dev.permacode.iceberg.rows.TableInputs;
+import dev.permacode.iceberg.rows.TableRead;
+import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Question;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.types.Type;
+
+/**
+ * The files of some tables of bitmaps that a question needs, each table at one snapshot.
+ *
+ * @param sources what each table was made from, where that is known
+ */
+public record BitmapSets(TableInputs files, List<SourceSnapshot> sources) implements Closeable {
+  public static BitmapSets open(
+      Catalogs catalogs,
+      List<TableName> tables,
+      String bitmaps,
+      List<String> by,
+      Question question,
+      Merging merging,
+      Path spillFolder) {
+    List<TableInputs.Entry> entries = new ArrayList<>();
+    List<SourceSnapshot> sources = new ArrayList<>();
+    for (TableName name : tables) {
+      PinnedTable table = catalogs.load(name);
+      TargetShape.checkSupported(name, table.metadata());
+      Map<String, TableColumn> columns = new HashMap<>(Map.of(bitmaps, bitmapsOf(table, bitmaps)));
+      by.forEach(column -> columns.put(column, TableColumn.named(table, column, "--by")));
+      question
+          .conditions()
+          .forEach(
+              it ->
+                  columns.put(
+                      it.column(), TableColumn.named(table, it.column(), "--where and --set")));
+      List<FileScanTask> files = table.files(MAIN_BRANCH);
+      MirroredTable ours = new MirroredTable(table);
+      if (!ours.recipe().isEmpty()) {
+        CodedSource.check(table, files, merging.assumeSame());
+        ours.source().ifPresent(sources::add);
+      }
+      TableRead read = TableRead.of(table, columns);
+      List<Period> periods =
+          question.conditions().stream()
+              .flatMap(it -> Period.named(table, it.column()).stream())
+              .distinct()
+              .toList();
+      // One file is read whatever the question, so that a value of the wrong type is still refused.
+      files.stream().limit(1).forEach(file -> entries.add(new TableInputs.Entry(read, file)));
+      files.stream()
+          .skip(1)
+          .filter(
+              file ->
+                  periods.stream()
+                      .noneMatch(
+                          it ->
+                              it.divides(file)
+                                  && question.rulesOut(
+                                      it.name(), it.textOf(file).orElse(null), merging)))
+          .forEach(file -> entries.add(new TableInputs.Entry(read, file)));
+    }
+    return new BitmapSets(new TableInputs(entries, spillFolder), sources);
+  }
+
+  private static TableColumn bitmapsOf(PinnedTable table, String name) {
+    return TableColumn.find(table, name)
+        .filter(column -> column.field().type().typeId() == Type.TypeID.BINARY)
+        .orElseThrow(
+            () ->
+                PermacodeException.invalid(
+                    "%s has no column of bitmaps named %s. 'permacode bitmap' makes them from a table of codes."
+                        .formatted(table.name(), Columns.show(name))));
+  }
+
+  @Override
+  public void close() throws IOException {
+    files.close();
+  }
+}

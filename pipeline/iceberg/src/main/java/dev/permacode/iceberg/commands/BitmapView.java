@@ -1,0 +1,338 @@
+package dev.permacode.iceberg.commands;
+
+import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.TableFields;
+import dev.permacode.formats.parquet.BitmapTableWriter;
+import dev.permacode.iceberg.catalog.PinnedTable;
+import dev.permacode.iceberg.catalog.TableName;
+import dev.permacode.iceberg.mirror.Bound;
+import dev.permacode.iceberg.mirror.MirroredTable;
+import dev.permacode.iceberg.mirror.SourceSnapshot;
+import dev.permacode.iceberg.mirror.TableMark;
+import dev.permacode.iceberg.mirror.TargetShape;
+import dev.permacode.iceberg.mirror.UnitKeys;
+import dev.permacode.iceberg.mirror.UnitOrder;
+import dev.permacode.iceberg.mirror.View;
+import dev.permacode.iceberg.rows.TableColumn;
+import dev.permacode.iceberg.rows.TableInputs;
+import dev.permacode.iceberg.rows.TableRead;
+import dev.permacode.iceberg.rows.UnitOutlet;
+import dev.permacode.iceberg.rows.WrittenFile;
+import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.tasks.BitmapTask;
+import dev.permacode.pipeline.worker.WorkersBitmaps;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionKey;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table of bitmaps, with a row for each group. A unit sums up the coded files of one period and
+ * one commit, so a new hour adds files, and a count takes the union of a group's rows.
+ */
+public final class BitmapView implements View<BitmapView.Commit> {
+  /**
+   * What the user has asked for.
+   *
+   * @param column null for the table's only column of codes
+   */
+  public record Request(
+      TableName source,
+      @Nullable String column,
+      List<String> by,
+      ReadOptions options,
+      Merging merging) {}
+
+  /** With the counts of all the units that were made. */
+  public record Outcome(TableRun.Report table, BitmapTask.Result counts) {}
+
+  /** The files that one commit added to one period. */
+  record Commit(List<FileScanTask> files, Optional<Instant> start, PartitionSpec spec)
+      implements View.Unit {
+    @Override
+    public String key() {
+      return UnitKeys.of(files);
+    }
+
+    @Override
+    public long bytes() {
+      return files.stream().mapToLong(it -> it.file().fileSizeInBytes()).sum();
+    }
+  }
+
+  private final TableRun run;
+  private final Request request;
+  private final Optional<Instant> since;
+  private final List<BitmapTask.Result> results;
+  private final PinnedTable source;
+  private final TableColumn codes;
+  private final @Nullable Period period;
+  private final TableRead read;
+  private final List<TableFields.NewField> fields = new ArrayList<>();
+  private final List<Integer> codeFields = new ArrayList<>();
+  private final List<Mark> marks = new ArrayList<>();
+  private final StringJoiner recipe = new StringJoiner("; ");
+  private final Schema schema;
+
+  public static Outcome run(TableRun run, Request request) {
+    List<BitmapTask.Result> results = new ArrayList<>();
+    Optional<Instant> start = new BitmapView(run, request, Optional.empty(), results).startOfRun();
+    TableRun.Report report = run.mirror(() -> new BitmapView(run, request, start, results));
+    return new Outcome(
+        report,
+        new BitmapTask.Result(
+            results.stream().mapToLong(BitmapTask.Result::rows).sum(),
+            results.stream().mapToLong(BitmapTask.Result::nulls).sum(),
+            results.stream().mapToInt(BitmapTask.Result::groups).sum()));
+  }
+
+  private BitmapView(
+      TableRun run, Request request, Optional<Instant> since, List<BitmapTask.Result> results) {
+    this.run = run;
+    this.request = request;
+    this.since = since;
+    this.results = results;
+    source = run.catalogs().load(request.source);
+    TargetShape.checkSupported(source.name(), source.metadata());
+    codes = codesOf(source, request.column);
+    period =
+        request.by.stream()
+            .flatMap(name -> Period.named(source, name).stream())
+            .findFirst()
+            .orElse(null);
+    recipe.add("bitmap " + source.metadata().uuid()).add("field " + codes.id());
+    marks.add(CodedSource.markOf(codes));
+    codeFields.add(request.by.size() + 1);
+
+    Map<String, TableColumn> columns = new HashMap<>(Map.of(codes.name(), codes));
+    List<NestedField> ofTarget = new ArrayList<>();
+    for (String name : request.by) {
+      Type type =
+          period != null && period.name().equals(name)
+              ? addPeriod(period)
+              : addGroup(name, columns);
+      ofTarget.add(addField(name.replace('.', '_'), type));
+    }
+    ofTarget.add(addField(BitmapTableWriter.COLUMN, Types.BinaryType.get()));
+    schema = new Schema(ofTarget);
+    TableRead stored = TableRead.of(source, columns);
+    read = period == null ? stored : stored.withConstant(period.name(), period::textOf);
+  }
+
+  private static TableColumn codesOf(PinnedTable table, @Nullable String name) {
+    List<NestedField> coded =
+        table.metadata().schema().columns().stream()
+            .filter(it -> new MirroredTable(table).markOfField(it.fieldId()).isPresent())
+            .toList();
+    return name == null && coded.size() == 1
+        ? TableColumn.withId(table, coded.getFirst().fieldId())
+        : TableColumn.named(table, name, "--column");
+  }
+
+  private Type addPeriod(Period times) {
+    recipe.add("by field " + times.column().fieldId() + " " + times.grain());
+    return times.type();
+  }
+
+  /**
+   * Returns the type that the target gives it, which stays the same if the source's is promoted.
+   */
+  private Type addGroup(String name, Map<String, TableColumn> columns) {
+    TableColumn column = TableColumn.named(source, name, "--by");
+    columns.put(name, column);
+    recipe.add("by field " + column.id());
+    new MirroredTable(source)
+        .markOfField(column.id())
+        .ifPresent(
+            mark -> {
+              marks.add(mark);
+              codeFields.add(fields.size() + 1);
+            });
+    Type type = column.field().type();
+    return switch (type.typeId()) {
+      case INTEGER, LONG -> Types.LongType.get();
+      case DATE, TIMESTAMP -> type;
+      case BINARY, FIXED -> Types.BinaryType.get();
+      default -> Types.StringType.get();
+    };
+  }
+
+  private NestedField addField(String name, Type type) {
+    TableFields.Kind kind =
+        switch (type) {
+          case Types.LongType _ -> TableFields.Kind.LONG;
+          case Types.DateType _ -> TableFields.Kind.DATE;
+          case Types.BinaryType _ -> TableFields.Kind.BINARY;
+          case Types.TimestampType time ->
+              time.shouldAdjustToUTC() ? TableFields.Kind.INSTANT : TableFields.Kind.TIMESTAMP;
+          default -> TableFields.Kind.TEXT;
+        };
+    UsageException.check(
+        fields.stream().noneMatch(it -> Columns.clash(it.name(), name)),
+        "The table would have two columns named " + Columns.show(name) + ".");
+    fields.add(new TableFields.NewField(name, fields.size() + 1, kind));
+    return NestedField.optional(fields.size(), name, type);
+  }
+
+  private Optional<Instant> startOfRun() {
+    if (run.since().isAll()) {
+      return Optional.empty();
+    } else if (period == null) {
+      throw PermacodeException.invalid(
+          "--since needs a --by that names the time which %s is partitioned by, such as ts_day. Add that, or give --since all."
+              .formatted(source.name()));
+    }
+    return run.start(period.grain());
+  }
+
+  private int periodId() {
+    return request.by.indexOf(Objects.requireNonNull(period).name()) + 1;
+  }
+
+  @Override
+  public String recipe() {
+    return recipe.toString();
+  }
+
+  @Override
+  public TargetShape shape() {
+    PartitionSpec spec =
+        period == null
+            ? PartitionSpec.unpartitioned()
+            : PartitionSpec.builderFor(schema).identity(schema.findColumnName(periodId())).build();
+    return new TargetShape(2, schema, spec, MirroredTable.codeFields(codeFields));
+  }
+
+  @Override
+  public Map<String, String> summary() {
+    return SourceSnapshot.summaryFor(source);
+  }
+
+  @Override
+  public Bound bound() {
+    return since.map(this::boundAt).orElse(Bound.ALL);
+  }
+
+  private Bound boundAt(Instant time) {
+    return TimePartition.boundOf(periodId(), Objects.requireNonNull(period).type(), time);
+  }
+
+  @Override
+  public TableMark mark() {
+    return new TableMark(marks);
+  }
+
+  @Override
+  public boolean mayBeTheOnlyCopy() {
+    return true;
+  }
+
+  @Override
+  public List<Commit> units(Bound within) {
+    PartitionSpec spec = shape().spec();
+    Map<List<Object>, Commit> units = new LinkedHashMap<>();
+    for (FileScanTask file : source.files(MAIN_BRANCH)) {
+      if (isWithin(file, within)) {
+        Optional<Instant> start = period == null ? Optional.empty() : period.startOf(file);
+        units
+            .computeIfAbsent(
+                List.of(start, file.file().dataSequenceNumber()),
+                _ -> new Commit(new ArrayList<>(), start, spec))
+            .files
+            .add(file);
+      }
+    }
+    CodedSource.check(
+        source,
+        units.values().stream().flatMap(it -> it.files.stream()).toList(),
+        run.assumeSame());
+    return List.copyOf(units.values());
+  }
+
+  /** The bound is on the target's column, so it goes by the start of the file's period. */
+  private boolean isWithin(FileScanTask file, Bound bound) {
+    if (period == null || bound.equals(Bound.ALL)) {
+      return true;
+    }
+    Instant least =
+        Instant.EPOCH.plus(
+            bound.least(),
+            TimePartition.isDate(period.type()) ? ChronoUnit.DAYS : ChronoUnit.MICROS);
+    return !period.endsBy(file, least)
+        && period.startOf(file).filter(start -> !start.isBefore(least)).isPresent();
+  }
+
+  @Override
+  public Made make(List<UnitOrder<Commit>> orders) {
+    List<DataFile> files = new ArrayList<>();
+    for (UnitOrder<Commit> order : orders) {
+      UnitOutlet outlet =
+          new UnitOutlet(
+              order.target(),
+              fields,
+              (plan, file, _) -> order.location(file, plan.size(), mark().stamp()));
+      results.add(TableRun.unchecked(() -> sumUp(order.unit(), outlet)));
+      PartitionKey partition = new PartitionKey(order.spec(), schema);
+      order
+          .unit()
+          .start
+          .map(this::boundAt)
+          .ifPresent(
+              start ->
+                  partition.set(
+                      0,
+                      TimePartition.isDate(schema.findType(start.fieldId()))
+                          ? (Object) Math.toIntExact(start.least())
+                          : (Object) start.least()));
+      outlet
+          .written()
+          .forEach(
+              file ->
+                  files.add(
+                      file.describe(
+                          order.spec(), partition, fields, WrittenFile.NOTHING_COPIED, schema)));
+    }
+    return new Made(files, mark());
+  }
+
+  private BitmapTask.Result sumUp(Commit unit, UnitOutlet outlet)
+      throws IOException, InterruptedException {
+    try (TableInputs inputs = TableInputs.of(read, unit.files, run.spillFolder())) {
+      BitmapTask task =
+          new BitmapTask(
+              inputs,
+              codes.name(),
+              request.by,
+              request.options,
+              request.merging,
+              null,
+              outlet,
+              run.workers() != null && inputs.isPlain()
+                  ? new WorkersBitmaps(run.workers(), inputs)
+                  : null);
+      return inputs.reading(() -> run.pipeline().run(task, run.progress()));
+    }
+  }
+}

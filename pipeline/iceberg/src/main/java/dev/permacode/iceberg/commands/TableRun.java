@@ -1,0 +1,92 @@
+package dev.permacode.iceberg.commands;
+
+import dev.permacode.iceberg.catalog.Catalogs;
+import dev.permacode.iceberg.catalog.TableName;
+import dev.permacode.iceberg.mirror.Mirror;
+import dev.permacode.iceberg.mirror.MirroredTable;
+import dev.permacode.iceberg.mirror.SourceSnapshot;
+import dev.permacode.iceberg.mirror.View;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.StepListener;
+import dev.permacode.pipeline.tasks.Pipeline;
+import dev.permacode.pipeline.worker.Workers;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a command has for making one table match its source.
+ *
+ * @param workers null if this process is to move the rows
+ * @param assumeSame whether to trust codes that another program has put in a table of ours
+ */
+public record TableRun(
+    Catalogs catalogs,
+    TableName target,
+    Since since,
+    Mirror.Options options,
+    boolean assumeSame,
+    Pipeline pipeline,
+    Path spillFolder,
+    StepListener progress,
+    @Nullable Workers workers) {
+
+  /**
+   * What a run did to its target, or in a dry run would do.
+   *
+   * @param filesOfOthers those of the removed files that another program wrote
+   * @param source null for a table that is made from a dictionary alone
+   */
+  public record Report(
+      String table,
+      boolean changed,
+      int filesMade,
+      int filesRemoved,
+      int filesOfOthers,
+      @Nullable SourceSnapshot source) {}
+
+  <U extends View.Unit> Report mirror(Supplier<View<U>> views) {
+    AtomicReference<Map<String, String>> summary = new AtomicReference<>(Map.of());
+    Supplier<View<U>> noted =
+        () -> {
+          progress.show("Comparing the tables");
+          View<U> view = views.get();
+          summary.set(view.summary());
+          return view;
+        };
+    Mirror.Result result = new Mirror<>(catalogs.of(target), target, noted, options).run();
+    return new Report(
+        target.toString(),
+        result.changed(),
+        result.filesMade(),
+        result.filesRemoved(),
+        result.filesOfOthers(),
+        SourceSnapshot.in(summary.get()).orElse(null));
+  }
+
+  <U extends View.Unit> Mirror.Preview<U> preview(Supplier<View<U>> views) {
+    return new Mirror<>(catalogs.of(target), target, views, options).preview();
+  }
+
+  /** The time that {@code --since} stands for in this run, if there is one. */
+  Optional<Instant> start(TimePartition.Grain grain) {
+    return since.start(
+        grain,
+        Instant.now(),
+        () ->
+            catalogs
+                .of(target)
+                .find(target)
+                .flatMap(found -> new MirroredTable(found).source())
+                .map(SourceSnapshot::time));
+  }
+
+  /** For a view, which can throw neither. */
+  static <R> R unchecked(Parallel.Pending<R> work) {
+    return work.getUnchecked();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.permacode.iceberg.mirror;
+
+import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
+
+import dev.permacode.iceberg.catalog.PinnedTable;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
+
+/**
+ * The snapshot of the events that a table of ours stands for. It is handed on from table to table,
+ * so that bitmaps tell of the events and not of the coded table between them.
+ *
+ * @param snapshot its id, or "none" for a table that has never had a commit
+ */
+public record SourceSnapshot(String table, String snapshot, Instant time) {
+  private static final String TABLE = "permacode.source-table";
+  private static final String ID = "permacode.source-snapshot";
+  private static final String MILLIS = "permacode.source-millis";
+
+  /** Of the table that was read, which may be one of ours. */
+  private static final String READ = "permacode.read-snapshot";
+
+  /** For the snapshot of a target that is made from this table. */
+  public static Map<String, String> summaryFor(PinnedTable source) {
+    Snapshot head = source.head(MAIN_BRANCH);
+    SourceSnapshot own =
+        head == null
+            ? new SourceSnapshot(source.name().toString(), "none", Instant.EPOCH)
+            : new SourceSnapshot(
+                source.name().toString(),
+                Long.toString(head.snapshotId()),
+                Instant.ofEpochMilli(head.timestampMillis()));
+    MirroredTable ours = new MirroredTable(source);
+    SourceSnapshot first = ours.source().filter(_ -> !ours.wasChangedByOthers()).orElse(own);
+    return Map.of(
+        READ,
+        own.snapshot,
+        TABLE,
+        first.table,
+        ID,
+        first.snapshot,
+        MILLIS,
+        Long.toString(first.time.toEpochMilli()));
+  }
+
+  public static Optional<SourceSnapshot> in(Map<String, String> summary) {
+    return Optional.ofNullable(summary.get(TABLE))
+        .map(
+            table ->
+                new SourceSnapshot(
+                    table,
+                    summary.getOrDefault(ID, "none"),
+                    Instant.ofEpochMilli(Long.parseLong(summary.getOrDefault(MILLIS, "0")))));
+  }
+
+  @Override
+  public String toString() {
+    return snapshot.equals("none")
+        ? table + ", which is empty"
+        : "%s as of %s (snapshot %s)"
+            .formatted(table, time.truncatedTo(ChronoUnit.SECONDS), snapshot);
+  }
+}

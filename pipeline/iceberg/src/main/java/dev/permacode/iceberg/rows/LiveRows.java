@@ -1,0 +1,179 @@
+package dev.permacode.iceberg.rows;
+
+import dev.permacode.formats.TableFields;
+import dev.permacode.iceberg.catalog.PinnedTable;
+import dev.permacode.pipeline.support.NamelessFile;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.data.GenericDeleteFilter;
+import org.apache.iceberg.data.IdentityPartitionConverters;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.formats.FormatModelRegistry;
+import org.apache.iceberg.formats.ReadBuilder;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.parquet.ParquetSchemaUtil;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.PartitionUtil;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.io.LocalOutputFile;
+
+/**
+ * Writes the live rows of a data file as plain Parquet, with the table's present schema. That is
+ * how deletes, ORC and Avro are read. It uses Iceberg's generic reader, which takes about twenty
+ * times as long as copying a file does.
+ */
+final class LiveRows {
+  /** Each core holds a row group in memory. */
+  private static final int ROW_GROUP_BYTES =
+      (int)
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors() / 8,
+              1 << 20,
+              128 << 20);
+
+  private LiveRows() {}
+
+  /** Returns the statistics that the table would keep of the new file. */
+  static Metrics write(PinnedTable table, FileScanTask file, NamelessFile to)
+      throws IOException, InterruptedException {
+    Schema schema = table.metadata().schema();
+    FileAppender<Record> out =
+        Parquet.write(new ScratchFile(to))
+            .schema(schema)
+            .set(TableProperties.PARQUET_COMPRESSION, "zstd")
+            .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(ROW_GROUP_BYTES))
+            .metricsConfig(MetricsConfig.forTable(table.asTable()))
+            .createWriterFunc(GenericParquetWriter::create)
+            .build();
+    try (out;
+        CloseableIterable<Record> rows = read(table, file)) {
+      for (Record row : rows) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        out.add(row);
+      }
+    }
+    if (out.metrics().recordCount() == 0) {
+      writeEmpty(schema, to.path());
+    }
+    return out.metrics();
+  }
+
+  /** The rows may have further fields at their ends, which only the deletes need. */
+  private static CloseableIterable<Record> read(PinnedTable table, FileScanTask file) {
+    TableMetadata metadata = table.metadata();
+    // An equality delete may go by a column that has since been dropped.
+    Map<Integer, NestedField> everHad = new HashMap<>();
+    metadata
+        .schemas()
+        .forEach(schema -> schema.columns().forEach(it -> everHad.put(it.fieldId(), it)));
+    metadata.schema().columns().forEach(it -> everHad.put(it.fieldId(), it));
+    List<NestedField> fields =
+        everHad.values().stream()
+            .map(
+                it ->
+                    metadata.schema().findField(it.fieldId()) == null
+                        ? NestedField.from(it)
+                            .withName(TableFields.nameById(it.fieldId()))
+                            .asOptional()
+                            .build()
+                        : it)
+            .toList();
+    var deletes = new GenericDeleteFilter(table.io(), file, new Schema(fields), metadata.schema());
+    ReadBuilder<Record, ?> reader =
+        FormatModelRegistry.readBuilder(
+            file.file().format(), Record.class, table.io().newInputFile(file.file()));
+    // IcebergGenerics leaves this out, and so reads files without ids by position.
+    String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    if (mapping != null) {
+      reader.withNameMapping(NameMappingParser.fromJson(mapping));
+    }
+    reader.idToConstant(
+        PartitionUtil.constantsMap(file, IdentityPartitionConverters::convertConstant));
+    return deletes.filter(reader.project(deletes.requiredSchema()).build());
+  }
+
+  /** Iceberg writes no file for no rows, but a unit needs one, or every run would make it again. */
+  private static void writeEmpty(Schema schema, Path to) throws IOException {
+    try (ParquetFileWriter file =
+        new ParquetFileWriter(
+            new LocalOutputFile(to),
+            ParquetSchemaUtil.convert(schema, "table"),
+            ParquetFileWriter.Mode.OVERWRITE,
+            ROW_GROUP_BYTES,
+            0,
+            null,
+            ParquetProperties.builder().build())) {
+      file.start();
+      file.end(Map.of());
+    }
+  }
+
+  /** Closing its stream leaves the file open, since it would otherwise be gone. */
+  private record ScratchFile(NamelessFile file) implements OutputFile {
+    @Override
+    public String location() {
+      return file.path().toString();
+    }
+
+    @Override
+    public InputFile toInputFile() {
+      return org.apache.iceberg.Files.localInput(location());
+    }
+
+    @Override
+    public PositionOutputStream createOrOverwrite() {
+      return create();
+    }
+
+    @Override
+    public PositionOutputStream create() {
+      OutputStream bytes = new BufferedOutputStream(file.out());
+      return new PositionOutputStream() {
+        private long position;
+
+        @Override
+        public long getPos() {
+          return position;
+        }
+
+        @Override
+        public void write(int one) throws IOException {
+          bytes.write(one);
+          position++;
+        }
+
+        @Override
+        public void write(byte[] from, int offset, int length) throws IOException {
+          bytes.write(from, offset, length);
+          position += length;
+        }
+
+        @Override
+        public void close() throws IOException {
+          bytes.flush();
+        }
+      };
+    }
+  }
+}

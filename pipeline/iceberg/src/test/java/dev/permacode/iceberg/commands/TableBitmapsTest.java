@@ -1,0 +1,110 @@
+package dev.permacode.iceberg.commands;
+
+import static dev.permacode.iceberg.commands.TestLake.day;
+import static dev.permacode.iceberg.commands.TestLake.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.testkit.Cli.Result;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+final class TableBitmapsTest extends TableWorkbench {
+  private Result bitmap(Object... options) throws Exception {
+    load().succeeded();
+    return cli.run(
+        "bitmap",
+        name("coded"),
+        "--by",
+        "ts_day",
+        "--by",
+        "campaign",
+        "--out",
+        name("users"),
+        List.of(options));
+  }
+
+  private Result count(Object... options) throws Exception {
+    return cli.run("count", name("users"), List.of(options)).succeeded();
+  }
+
+  @Test
+  void bitmapsOutliveTheEventsAndSayWhatTheyAreFrom() throws Exception {
+    lake.createEvents();
+    lake.addEvents(40, "winter", "ann", "bob");
+    lake.addEvents(3, "spring", "bob", "cy", null);
+    bitmap().failed(2, "Say with --since");
+    bitmap("--since", "all").succeeded();
+
+    lake.table("events")
+        .newDelete()
+        .deleteFromRowFilter(Expressions.lessThan("ts", day(30) + "T00:00:00+00:00"))
+        .commit();
+    lake.addEvents(3, "spring", "cy", "dee");
+    bitmap("--since", "all").failed(1, "ts_day=" + day(40), "--empty");
+    bitmap("--since", "20d").succeeded();
+    assertThat(count("--by", "ts_day").out().lines())
+        .containsExactly(day(40) + "\t2", day(3) + "\t3");
+    assertThat(lake.rows("users", "ts_day", "campaign"))
+        .contains(day(40) + " winter", day(3) + " spring");
+
+    var last = lake.table("events").currentSnapshot();
+    Result all = count();
+    assertThat(all.out()).isEqualTo("4\n");
+    assertThat(all.err())
+        .contains("From " + name("events"), "(snapshot " + last.snapshotId() + ")");
+    JsonNode old = count("--where", "ts_day<" + day(30), "--json").json();
+    assertThat(old.get("count").asInt()).isEqualTo(2);
+    assertThat(Instant.parse(old.at("/sources/0/time").asString()))
+        .isEqualTo(Instant.ofEpochMilli(last.timestampMillis()));
+
+    List<Object> both =
+        List.of("--set", "a:campaign=winter", "--set", "b:campaign=spring", "--of", "a & b");
+    assertThat(cli.run("decode", users, name("users"), both, "--out", "-").succeeded().out())
+        .isEqualTo("bob\n");
+    cli.run("decode", users, name("users"), both, "--out", "audience").succeeded();
+    assertThat(folder.resolve("audience/audience.txt")).hasContent("bob");
+
+    bitmap("--since", "all", "--empty", "ts_day=" + day(40)).succeeded();
+    assertThat(count().out()).isEqualTo("3\n");
+  }
+
+  @Test
+  void codesThatAnotherProgramAddsAreNotCounted() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann");
+    bitmap("--since", "all").succeeded();
+    Table coded = lake.table("coded");
+    TestLake.append(
+        coded,
+        coded.schema(),
+        List.of(TestLake.row(coded.schema(), 9L, "eve", "spring", null, 1L)));
+
+    cli.run("bitmap", name("coded"), "--since", "all", "--out", name("all"))
+        .failed(1, "Another program has changed");
+    cli.run("bitmap", name("events"), "--column", "id", "--since", "all", "--out", name("all"))
+        .failed(1, "is not known to hold codes");
+    cli.run("count", name("coded")).failed(1, "has no column of bitmaps");
+    load().failed(1, "add --rebuild");
+    load("--rebuild").succeeded();
+    assertThat(lake.rows("coded", "uid")).containsExactly("ann");
+  }
+
+  @Test
+  void aDurationReachesBackToAPartitionsStartAndToTheLastRun() {
+    Instant now = Instant.parse("2026-03-20T07:30:00Z");
+    Since day = Since.parse("24h");
+    assertThat(day.start(TimePartition.Grain.DAY, now, () -> Optional.of(now)))
+        .contains(Instant.parse("2026-03-19T00:00:00Z"));
+    assertThat(
+            day.start(
+                TimePartition.Grain.HOUR,
+                now,
+                () -> Optional.of(Instant.parse("2026-03-02T09:15:00Z"))))
+        .contains(Instant.parse("2026-03-02T09:00:00Z"));
+  }
+}

@@ -1,0 +1,129 @@
+"""Runs are killed and race each other, while the source and the dictionary change."""
+
+import random
+import time
+from collections.abc import Callable
+
+from awkward import MERGE_ON_READ, Job, create
+from judge import check_coded, check_counts, expect
+from lake import REFUSED_OR_UNSETTLED, Lake
+
+JOB = Job("busy", "uid")
+LONGEST_RUN_SECONDS = 4
+
+
+class Churn:
+    def __init__(self, lake: Lake, seed: int) -> None:
+        self.lake = lake
+        self.random = random.Random(seed)
+        self.next_id = 3000
+        self.dictionary = "busy"
+        self.added_columns = 0
+        create(lake, "busy", 2 + seed % 2, MERGE_ON_READ, ", id % 4 campaign")
+        lake.run("create", self.dictionary, "--as", "bytes", "--replicas", 1)
+
+    def commands(self) -> list[list[str]]:
+        return [
+            [*line.split(), "--step-size", "1m", "--rebuild"]
+            for line in [
+                f"load {self.dictionary} @busy --column uid --out @{JOB.target}",
+                f"bitmap @{JOB.target} --by ts_day --by campaign --since all --out @busy_users",
+                f"decode {self.dictionary} @{JOB.target} --column uid_code --out @busy_decoded",
+                f"export {self.dictionary} --out @busy_labels",
+            ]
+        ]
+
+    def append(self) -> None:
+        """The values hardly compress, so that a run takes several steps."""
+        first, self.next_id = self.next_id, self.next_id + 6000
+        self.lake.sql(f"""insert into busy (id, uid, ts, campaign)
+            select id, concat('u', sha2(cast(id % {first} as string), 512)),
+            timestamp_seconds(1767225600 + id % 5 * 30000), id % 4
+            from range({first}, {self.next_id}, 1, 2)""")
+
+    def delete(self) -> None:
+        mode = self.random.choice(["merge-on-read", "copy-on-write"])
+        self.lake.sql(f"alter table busy set tblproperties ('write.delete.mode'='{mode}')")
+        self.lake.sql(f"delete from busy where id % 53 = {self.random.randrange(53)}")
+
+    def compact(self) -> None:
+        self.lake.compact(self.random.choice(["busy", "busy", JOB.target]))
+
+    def evolve(self) -> None:
+        self.added_columns += 1
+        self.lake.sql(f"alter table busy add column more{self.added_columns} int")
+        change = "add" if self.added_columns % 2 else "drop"
+        self.lake.sql(f"alter table busy {change} partition field bucket(2, uid)")
+
+    def expire(self) -> None:
+        self.lake.sql("call lake.system.expire_snapshots('db.busy', timestamp '2200-01-01')")
+
+    def erase(self) -> None:
+        """A value that is erased and comes again gets its code back, so its rows go first."""
+        (value,) = self.random.choice(
+            self.lake.rows("select distinct uid from busy_decoded where uid is not null")
+        )
+        self.lake.sql(f"delete from busy where uid = '{value}'")
+        (self.lake.folder / "erase.txt").write_text(value + "\n")
+        self.lake.run("erase", self.dictionary, "erase.txt", "--confirm", self.dictionary)
+
+    def rename(self) -> None:
+        old, self.dictionary = self.dictionary, f"busy{self.random.randrange(10**9)}"
+        self.lake.run("rename", old, self.dictionary)
+
+    def play(self, rounds: int) -> None:
+        changes: list[Callable[[], None]] = [
+            self.delete,
+            self.compact,
+            self.evolve,
+            self.expire,
+            self.erase,
+            self.rename,
+        ]
+        self.settle()
+        for number in range(rounds):
+            self.append()
+            load, *others = self.commands()
+            runs = [
+                self.lake.start(*words, "--local")
+                for words in [load, load, self.random.choice(others)]
+            ]
+            change = changes[number % len(changes)]
+            change()
+            time.sleep(self.random.uniform(0, LONGEST_RUN_SECONDS))
+            self.random.choice(runs).kill()
+            endings = [(run.communicate()[1].strip(), run.returncode) for run in runs]
+            for errors, status in endings:
+                expect(
+                    status <= 0 or (status in REFUSED_OR_UNSETTLED and "\tat " not in errors),
+                    True,
+                    errors,
+                )
+            self.check_is_some_snapshot()
+            self.settle()
+            print(
+                f"Round {number}, {change.__name__}: right, after {[it[1] for it in endings]}",
+                flush=True,
+            )
+
+    def check_is_some_snapshot(self) -> None:
+        """However the runs ended, readers see whole rows, each once."""
+        ids = self.lake.rows(
+            f"select count(*), count(distinct id), count(uid) = count(uid_code) from {JOB.target}"
+        )[0]
+        expect((ids[0], ids[2]), (ids[1], True), "the rows after a kill")
+
+    def settle(self) -> None:
+        lake = self.lake
+        for words in self.commands():
+            lake.run(*words)
+        check_coded(lake, JOB, "busy_labels")
+        check_counts(
+            lake, "busy_users", "busy", "uid", {"ts_day": "to_date(ts)", "campaign": "campaign"}
+        )
+        wanted = lake.rows(
+            f"select id, value from {JOB.target} left join busy_labels on uid_code = code"
+        )
+        expect(
+            lake.rows("select id, uid_code_value from busy_decoded"), wanted, "the decoded values"
+        )

@@ -1,0 +1,91 @@
+"""Spark holds each target against the same queries on its source's strings."""
+
+from awkward import Job
+from lake import Lake
+
+
+def expect(found: object, wanted: object, what: str) -> None:
+    if found != wanted:
+        raise AssertionError(f"{what}: found {str(found)[:300]}, and wanted {str(wanted)[:300]}")
+
+
+def check_coded(lake: Lake, job: Job, labels_table: str) -> None:
+    """The labels must be up to date."""
+    source = lake.spark.table(job.source)
+    if job.drops_values:
+        outer, _, inner = job.column.partition(".")
+        source = (
+            source.withColumn(outer, source[outer].dropFields(inner))
+            if inner
+            else source.drop(outer)
+        )
+    row = f"to_json(struct({', '.join(source.columns)}))"
+    # Tiny splits, so that each row group is found by its offset.
+    target = lake.spark.read.option("split-size", "1").table(job.target)
+    expect(target.columns, [*source.columns, job.code], f"{job.target}'s columns")
+    found = target.selectExpr(row, "id", job.code).collect()
+    expect(
+        sorted(it[0] for it in found),
+        sorted(it[0] for it in source.selectExpr(row).collect()),
+        job.target,
+    )
+
+    labels = dict(lake.rows(f"select value, code from {labels_table}"))
+    values = lake.rows(f"select id, cast({job.column} as string) from {job.source}")
+    wanted = [(id, None if value is None else labels[value]) for id, value in values]
+    expect(
+        sorted(((it[1], it[2]) for it in found), key=repr),
+        sorted(wanted, key=repr),
+        f"{job.target}'s codes",
+    )
+
+    # Spark answers these from the statistics.
+    codes = [code for _, code in wanted if code is not None]
+    expect(
+        lake.rows(
+            f"select min({job.code}), max({job.code}), count({job.code}), count(*)"
+            f" from {job.target}"
+        ),
+        [(min(codes, default=None), max(codes, default=None), len(codes), len(wanted))],
+        f"{job.target}'s statistics",
+    )
+    for code in codes[:1]:
+        matches = lake.rows(f"select count(id) from {job.target} where {job.code} = {code}")
+        expect(matches, [(codes.count(code),)], f"{job.target}'s filter")
+    if job.source.endswith("3"):
+        lineage = lake.rows(f"select _row_id, _last_updated_sequence_number from {job.target}")
+        own = lake.rows(
+            f"select sequence_number from lake.db.{job.target}.entries where status < 2"
+        )
+        expect(len({it[0] for it in lineage}), len(found), f"{job.target}'s row ids")
+        expect({it[1:] for it in lineage} - set(own), set(), f"{job.target}'s row lineage")
+
+
+def check_counts(
+    lake: Lake, bitmaps: str, source: str, column: str, groups: dict[str, str]
+) -> None:
+    """The groups are the bitmaps' columns, each with the SQL that gives it from the source."""
+    total = lake.rows(f"select count(distinct {column}) from {source}")[0][0]
+    expect(int(lake.run("count", f"@{bitmaps}")), total, f"the count of {bitmaps}")
+    for name, expression in groups.items():
+        wanted = lake.rows(
+            f"select cast({expression} as string), count(distinct {column})"
+            f" from {source} group by 1"
+        )
+        found = [
+            (it["group"][name], it["count"])
+            for it in lake.report("count", f"@{bitmaps}", "--by", name)
+        ]
+        expect(sorted(found, key=repr), wanted, f"{bitmaps} by {name}")
+        expect(
+            lake.rows(f"select distinct {name} from {bitmaps} where length(bitmap) > 0"),
+            lake.rows(f"select distinct {expression} from {source}"),
+            f"{bitmaps}'s column {name}",
+        )
+        for value, count in [it for it in wanted if it[0] is not None][-1:]:
+            where = f"{name}='{value}'"
+            expect(
+                int(lake.run("count", f"@{bitmaps}", "--where", where)),
+                count,
+                f"{bitmaps} where {where}",
+            )

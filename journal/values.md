@@ -298,3 +298,14 @@ The message gives the `alter` that settles it. Make ids uniform before they are 
 
 Correct the input, or give `--exact` once if they are different ids. UUIDs of other versions are not checked. About 8 ids with no version, such as MD5 digests, end both checks. A dictionary of UUIDs counts only the ids
 that this release has loaded or scanned. An `encode` scans the rest before it refuses, and a load that adds no id passes.
+
+## Why reads and loads may still survey
+
+A design review proposed that only `alter` should survey, so that no read ever scans a dictionary. That would delete about 250 lines. It was not done, for two reasons.
+
+A dictionary with no kind records its spellings with each load. So it is surveyed only once, for the strings that a release before 0.6.0 loaded. Without that survey two fixed bugs return, both with wrong answers:
+[misses of held ids](bugs/upgraded-encode-misses-held-ids.md), and [a second spelling that loads](bugs/partial-survey-passes-for-whole.md). A refusal would be as safe, but would stop an upgraded cluster's hourly load until an admin came.
+
+A dictionary with a kind records no spellings, which keeps its loads cheap. It is surveyed only for a run whose own `--as` is another kind. A refusal there would come back after every load, and so would end that option.
+
+The cost stays: such a run reads every string that was added since the last survey. A large dictionary should be given its kind with `alter`, once.

@@ -7,11 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.PermacodeException;
 import org.junit.jupiter.api.Test;
 
-/** A read fails, and another thread takes the slab's mark off before the reader looks at it. */
+/** Errors of the disk that come once. */
 class PassingErrorTest {
   private final Reference reference = new Reference(1, 64, 1);
   private final TestReplica replica = new TestReplica(reference, 1);
 
+  @Test
+  void anIndexFileIsNotLeftByARenameThatFailedAfterItTookEffect() {
+    TestReplica.load(numbered(0, 100), replica);
+    replica.disk.afterRename =
+        () -> {
+          throw PermacodeException.unavailable("Input/output error");
+        };
+    assertThatThrownBy(replica::index).hasMessageContaining("Input/output");
+    assertThat(replica.disk.list()).noneMatch(name -> name.contains(".index"));
+  }
+
+  /** Another thread takes the slab's mark off before the reader looks at it. */
   @Test
   void aRebaseThatSkippedStringsIsNotAcknowledged() {
     Reference.Load load = reference.begin(numbered(0, 100));

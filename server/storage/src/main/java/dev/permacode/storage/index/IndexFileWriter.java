@@ -24,6 +24,7 @@ public final class IndexFileWriter implements RunOutput {
   private final byte[] buffer = new byte[64 << 10];
   private int buffered;
   private long flushed;
+  private Optional<String> lastingName = Optional.empty();
   private boolean finished;
 
   public IndexFileWriter(Scheduler scheduler, Cache cache, DictionarySpec spec, Priority priority) {
@@ -106,6 +107,7 @@ public final class IndexFileWriter implements RunOutput {
     file.bytes.sync();
     String name = stem + IndexFile.ending(disk.modified(file.name()));
     check.run();
+    lastingName = Optional.of(name);
     disk.rename(file.name(), name);
     file.noteRenamed(name);
     disk.syncDirectory();
@@ -117,6 +119,8 @@ public final class IndexFileWriter implements RunOutput {
     if (!finished) {
       file.close();
       disk.delete(file.name());
+      // A rename can fail after it has taken effect.
+      lastingName.ifPresent(disk::delete);
     }
   }
 }

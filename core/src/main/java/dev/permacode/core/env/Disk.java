@@ -1,5 +1,6 @@
 package dev.permacode.core.env;
 
+import dev.permacode.core.PermacodeException;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -38,6 +39,34 @@ public interface Disk {
   /** Like {@link #open}, for a file that the caller caches. Reads come from the device. */
   default File openBulk(String name) {
     return open(name);
+  }
+
+  /** A read of one of its files that fills an array. */
+  @SuppressWarnings("ArrayRecordComponent") // The caller reads the array afterwards.
+  record Read(File file, long position, byte[] into) {
+    /** Returns whether it went well. */
+    public boolean attempt() {
+      try {
+        file.read(position, into, 0, into.length);
+        return true;
+      } catch (PermacodeException e) {
+        return false;
+      }
+    }
+  }
+
+  /** How many reads {@link #readTogether} can have at the device at once. */
+  default int mostReadsTogether() {
+    return 1;
+  }
+
+  /** Does reads of files from {@link #openBulk} on this thread, and says which went well. */
+  default boolean[] readTogether(List<Read> reads) {
+    boolean[] done = new boolean[reads.size()];
+    for (int i = 0; i < done.length; i++) {
+      done[i] = reads.get(i).attempt();
+    }
+    return done;
   }
 
   /** Up to so many bytes, for a cache of this folder's files. */

@@ -148,6 +148,16 @@ final class NodeDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public int mostReadsTogether() {
+    return disk.mostReadsTogether();
+  }
+
+  @Override
+  public boolean[] readTogether(List<Read> reads) {
+    return disk.readTogether(reads);
+  }
+
+  @Override
   public Memory newCacheMemory(long bytes) {
     return disk.newCacheMemory(bytes);
   }

@@ -16,6 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
@@ -36,6 +39,11 @@ public final class DirectDisk extends LocalDisk {
   private final long fileSystemBlockBytes;
   private final BlockPool blocks;
   private final BlockPool readBuffers;
+  private final ReadsTogether together;
+
+  /** The open files that are yet to be renamed. */
+  private final Set<DirectReader> unfinished = ConcurrentHashMap.newKeySet();
+
   private final AtomicBoolean warned = new AtomicBoolean();
 
   public DirectDisk(Path folder, long memoryBytes) {
@@ -58,6 +66,7 @@ public final class DirectDisk extends LocalDisk {
     this.fileSystemBlockBytes = io(() -> Files.getFileStore(folder).getBlockSize());
     this.blocks = BlockPool.forWrites(memoryBytes, fileSystemBlockBytes);
     this.readBuffers = BlockPool.forReads(fileSystemBlockBytes);
+    this.together = new ReadsTogether(readBuffers);
     this.loadsBacklog = new Semaphore(blocks.backlog + 1, true);
     this.backgroundBacklog = new Semaphore(blocks.backlog, true);
   }
@@ -98,7 +107,45 @@ public final class DirectDisk extends LocalDisk {
 
   @Override
   public File openBulk(String name) {
-    return openReader(name);
+    DirectReader file = openReader(name);
+    if (name.endsWith(StoredFile.UNFINISHED)) {
+      unfinished.add(file);
+    }
+    return file;
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    super.rename(from, to);
+    for (DirectReader file : unfinished) {
+      if (file.name.equals(from)) {
+        file.name = to;
+        unfinished.remove(file);
+      }
+    }
+  }
+
+  void noteClosed(DirectReader file) {
+    unfinished.remove(file);
+  }
+
+  Path pathOf(String name) {
+    return folder.resolve(name);
+  }
+
+  @Override
+  public int mostReadsTogether() {
+    // Through the page cache, the kernel would do them one after another.
+    return warned.get() ? 1 : together.most();
+  }
+
+  @Override
+  public boolean[] readTogether(List<Read> reads) {
+    boolean[] done = reads.size() > 1 ? together.attempt(reads) : new boolean[reads.size()];
+    for (int i = 0; i < done.length; i++) {
+      done[i] = done[i] || reads.get(i).attempt();
+    }
+    return done;
   }
 
   private DirectReader openReader(String name) {

@@ -9,8 +9,27 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 
 /** A finished file that many threads read around the page cache, each just what it asks for. */
-record DirectReader(DirectDisk disk, String name, FileChannel channel, BlockPool pool)
-    implements FinishedFile {
+final class DirectReader implements FinishedFile {
+  private final DirectDisk disk;
+  private final FileChannel channel;
+  private final BlockPool pool;
+
+  /** A file is opened before it gets its lasting name. */
+  volatile String name;
+
+  /** A second descriptor, from when the file is first among {@link ReadsTogether}. */
+  private int descriptor = KernelReads.NO_FILE;
+
+  private int borrowers;
+  private boolean closed;
+
+  DirectReader(DirectDisk disk, String name, FileChannel channel, BlockPool pool) {
+    this.disk = disk;
+    this.name = name;
+    this.channel = channel;
+    this.pool = pool;
+  }
+
   @Override
   public long size() {
     return disk.io(channel::size);
@@ -48,8 +67,34 @@ record DirectReader(DirectDisk disk, String name, FileChannel channel, BlockPool
     }
   }
 
+  /** The number stays this file's until it is returned. It may be {@link KernelReads#NO_FILE}. */
+  synchronized int borrowDescriptor() {
+    if (descriptor == KernelReads.NO_FILE && !closed) {
+      descriptor = KernelReads.open(disk.pathOf(name));
+    }
+    borrowers++;
+    return closed ? KernelReads.NO_FILE : descriptor;
+  }
+
+  synchronized void returnDescriptor() {
+    borrowers--;
+    closeDescriptorIfDue();
+  }
+
+  private void closeDescriptorIfDue() {
+    if (closed && borrowers == 0 && descriptor != KernelReads.NO_FILE) {
+      KernelReads.close(descriptor);
+      descriptor = KernelReads.NO_FILE;
+    }
+  }
+
   @Override
   public void close() {
+    synchronized (this) {
+      closed = true;
+      closeDescriptorIfDue();
+    }
+    disk.noteClosed(this);
     disk.run(channel::close);
   }
 }

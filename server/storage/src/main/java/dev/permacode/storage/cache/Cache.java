@@ -59,7 +59,7 @@ public final class Cache {
     this.pages = new PageTable(memory, popular.start());
     this.pairs = new PairTable(memory);
     int mostDepth = Math.clamp(pages.capacity() / PAGES_PER_READER, LEAST_DEPTH, MOST_DEPTH);
-    this.queue = new DiskQueue(scheduler, mostDepth);
+    this.queue = new DiskQueue(scheduler, mostDepth, disk::mostReadsTogether);
   }
 
   public long capacity() {
@@ -173,7 +173,7 @@ public final class Cache {
 
   /** The pages enter together at the end, or other searches' would push out the first of them. */
   private void readStep(List<PageRead> step) {
-    run(step, read -> read.read(pages, Tier.ASKED), Priority.LOAD);
+    run(step, group -> PageRead.readAll(group, disk, pages, Tier.ASKED), Priority.LOAD);
     for (PageRead read : step) {
       read.admit(Tier.ASKED);
       Arrays.stream(read.keys).forEach(key -> pages.use(key, Tier.ASKED));
@@ -183,17 +183,28 @@ public final class Cache {
   private void read(List<PageRead> reads, Tier tier, Priority priority) {
     run(
         reads,
-        read -> {
-          read.read(pages, tier);
-          read.admit(tier);
+        group -> {
+          PageRead.readAll(group, disk, pages, tier);
+          group.forEach(read -> read.admit(tier));
         },
         priority);
   }
 
-  private void run(List<PageRead> reads, Consumer<PageRead> work, Priority priority) {
-    queue.run(
-        reads.stream().map(it -> new Operation(it.bytes(), () -> work.accept(it))).toList(),
-        priority);
+  /** A load's small reads go to the disk in groups, each no larger than one long read. */
+  private void run(List<PageRead> reads, Consumer<List<PageRead>> work, Priority priority) {
+    int mostReads = priority == Priority.LOAD ? queue.mostReadsInAGroup() : 1;
+    int mostBytes = mostPagesInARead() * PAGE_BYTES;
+    List<Operation> operations = new ArrayList<>();
+    for (int from = 0, to = 0; from < reads.size(); from = to) {
+      int bytes = reads.get(to++).bytes();
+      while (to < Math.min(reads.size(), from + mostReads)
+          && bytes + reads.get(to).bytes() <= mostBytes) {
+        bytes += reads.get(to++).bytes();
+      }
+      List<PageRead> group = reads.subList(from, to);
+      operations.add(new Operation(group.size(), bytes, () -> work.accept(group)));
+    }
+    queue.run(operations, priority);
   }
 
   /**

@@ -150,19 +150,12 @@ public final class CachedFile implements Disk.File {
     return pages.isKept(keyAt(position));
   }
 
-  boolean isSynced() {
-    return unsyncedName == null;
-  }
-
-  /** From the disk, with no wait for a turn. The file's last page may be short. */
-  byte[] readPages(long firstKey, long endKey) {
+  /** The read of these pages, of which the last may be short. Null if the disk can't have them. */
+  Disk.@Nullable Read readOf(long firstKey, long endKey) {
     long end = Math.min(size, positionOf(endKey));
-    if (end <= positionOf(endKey - 1)) {
-      throw cutShort();
-    }
-    byte[] bytes = new byte[(int) (end - positionOf(firstKey))];
-    stored.read(positionOf(firstKey), bytes, 0, bytes.length);
-    return bytes;
+    return unsyncedName != null || end <= positionOf(endKey - 1)
+        ? null
+        : new Disk.Read(stored, positionOf(firstKey), new byte[(int) (end - positionOf(firstKey))]);
   }
 
   private static PermacodeException cutShort() {

@@ -16,6 +16,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,11 @@ final class DiskQueue {
   /** A quick disk's queue is deeper: as many reads as it ends in this time. */
   private static final Duration QUEUED_TIME = Duration.ofMillis(1);
 
-  /** Each read has a thread, and more than this would only wait for a core. */
-  private static final int DEPTH_PER_CORE = 12;
+  /** Each operation has a thread, and more than this would only wait for a core. */
+  private static final int OPERATIONS_PER_CORE = 12;
+
+  /** A group ends with its slowest read, so the queue needs several to stay full. */
+  private static final int LEAST_GROUPS = 4;
 
   /** Keeps the disk busy, since such reads are large. */
   private static final int BACKGROUND_DEPTH = 4;
@@ -46,8 +50,12 @@ final class DiskQueue {
 
   private static final Duration LONGEST_REST = Duration.ofMillis(250);
 
-  /** One read or write. */
-  record Operation(int bytesRead, Runnable work) {
+  /** One read or write, or a <em>group</em> of reads that take so many places in the queue. */
+  record Operation(int places, int bytesRead, Runnable work) {
+    Operation(int bytesRead, Runnable work) {
+      this(1, bytesRead, work);
+    }
+
     /** A check's read of a megabyte would otherwise take a sixth of the disk from a load. */
     int turns() {
       return Math.max(1, Math.ceilDiv(bytesRead, ReadPlan.MAX_BYTES));
@@ -108,6 +116,8 @@ final class DiskQueue {
   }
 
   private final Scheduler scheduler;
+  private final IntSupplier mostReadsTogether;
+  private final int mostOperations;
   private final int mostDepth;
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final DiskRates rates;
@@ -116,16 +126,22 @@ final class DiskQueue {
   private final Set<Wait> waits = new LinkedHashSet<>();
   private int depth;
   private long started;
+
+  /** In places, as a lane's is. */
   private int running;
+
+  private int threads;
   private int waiting;
   private long lastFreedNanos;
   private long reads;
   private long bytesRead;
 
-  DiskQueue(Scheduler scheduler, int mostDepth) {
+  DiskQueue(Scheduler scheduler, int mostDepth, IntSupplier mostReadsTogether) {
     this.scheduler = scheduler;
+    this.mostReadsTogether = mostReadsTogether;
     int cores = scheduler.parallelism();
-    this.mostDepth = Math.min(mostDepth, Math.max(USUAL_DEPTH, DEPTH_PER_CORE * cores));
+    this.mostOperations = Math.max(USUAL_DEPTH, OPERATIONS_PER_CORE * cores);
+    this.mostDepth = mostDepth;
     this.depth = Math.min(mostDepth, USUAL_DEPTH);
     this.rates = new DiskRates(cores);
     for (Priority priority : Priority.values()) {
@@ -268,16 +284,18 @@ final class DiskQueue {
         limit = 1;
       }
     }
-    return running < depth && lane.running < limit;
+    return running < depth && threads < mostOperations && lane.running < limit;
   }
 
   private void noteStart(Job job) {
-    lanes.values().forEach(lane -> lane.passedOver += lane.batches.isEmpty() ? 0 : 1);
+    int places = job.operation.places;
+    lanes.values().forEach(lane -> lane.passedOver += lane.batches.isEmpty() ? 0 : places);
     job.lane.passedOver = 0;
     job.lane.turnsLastTaken = job.operation.turns();
     lastFreedNanos = running == 0 ? scheduler.nanoTime() : lastFreedNanos;
-    job.lane.running++;
-    running++;
+    job.lane.running += places;
+    running += places;
+    threads++;
     job.turn = started++;
     job.caller.unstarted--;
     job.caller.atDisk.add(job);
@@ -302,14 +320,16 @@ final class DiskQueue {
     if (job.caller.unstarted == 0 && job.caller.atDisk.isEmpty()) {
       waits.remove(job.caller);
     }
-    job.lane.running--;
+    int places = job.operation.places;
+    job.lane.running -= places;
     job.lane.ended++;
-    running--;
+    running -= places;
+    threads--;
     long now = scheduler.nanoTime();
     if (job.operation.bytesRead > 0) {
-      reads++;
+      reads += places;
       bytesRead += job.operation.bytesRead;
-      rates.noteRead(job.operation.bytesRead, now, atALimit);
+      rates.noteReads(places, job.operation.bytesRead, now, atALimit);
       depth = (int) Math.min(mostDepth, Math.max(USUAL_DEPTH, rates.readsIn(QUEUED_TIME)));
       length.noteRead(job.operation.bytesRead, now - lastFreedNanos);
     }
@@ -319,6 +339,12 @@ final class DiskQueue {
   /** See {@link DiskRates#bytesPerOperation}. */
   synchronized int bytesPerOperation() {
     return rates.bytesPerOperation();
+  }
+
+  /** No more than the disk ends in a moment, so that a group holds nothing up. */
+  synchronized int mostReadsInAGroup() {
+    int most = Math.min(mostReadsTogether.getAsInt(), depth / LEAST_GROUPS);
+    return Math.clamp(rates.readsIn(QUEUED_TIME), 1, Math.max(1, most));
   }
 
   synchronized int mostPagesInARead() {

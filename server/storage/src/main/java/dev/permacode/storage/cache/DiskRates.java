@@ -17,6 +17,8 @@ final class DiskRates {
   /** A common cloud volume: 125 MiB and 3,000 operations a second. */
   private static final int FIRST_GUESS = 43 << 10;
 
+  private static final double FIRST_GUESS_OF_RATE = 3e-6;
+
   /** However fast the disk, a read takes a core about this long to start and to end. */
   private static final double CORE_NANOS_PER_READ = 16_000;
 
@@ -64,7 +66,9 @@ final class DiskRates {
 
   /** How many reads the disk ends in that time. One slow sample is enough to lower it. */
   long readsIn(Duration time) {
-    return (long) (Math.min(usual.operations, latest.operations) * (double) time.toNanos());
+    double rate =
+        nanosOfUsual == 0 ? FIRST_GUESS_OF_RATE : Math.min(usual.operations, latest.operations);
+    return Math.round(rate * (double) time.toNanos());
   }
 
   /** How many bytes take the disk as long as one operation does. */
@@ -72,10 +76,12 @@ final class DiskRates {
     return bytesPerOperation;
   }
 
-  void noteRead(int length, long endNanos, boolean atALimit) {
-    reads = atALimit ? reads + 1 : -1;
+  /** For so many reads that ended together, of this length in all. */
+  void noteReads(int count, int length, long endNanos, boolean atALimit) {
+    // The first reads at a limit only start the clock.
+    reads = !atALimit ? -1 : reads < 0 ? 0 : reads + count;
     bytes += length;
-    if (reads == READS_PER_SAMPLE) {
+    if (reads >= READS_PER_SAMPLE) {
       double nanos = (double) Math.max(1, endNanos - startNanos);
       add(new Sample(reads / nanos, bytes / nanos));
       reads = 0;

@@ -2,8 +2,10 @@ package dev.permacode.storage.cache;
 
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
-import dev.permacode.core.PermacodeException;
-import java.util.Arrays;
+import dev.permacode.core.env.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One read of the disk: some wanted pages of a file, and the gaps between them. */
 final class PageRead {
@@ -30,17 +32,42 @@ final class PageRead {
     return (int) (key - keys[0]) * PAGE_BYTES;
   }
 
-  /** Does nothing if others have read the pages. If it fails, their next reader learns why. */
-  void read(PageTable pages, Tier tier) {
-    if (Arrays.stream(keys).allMatch(key -> pages.use(key, tier)) || !file.isSynced()) {
-      return;
+  /**
+   * Does the reads together, but for those whose pages others have read. If one fails, the next
+   * reader of its pages learns why.
+   */
+  static void readAll(List<PageRead> reads, Disk disk, PageTable pages, Tier tier) {
+    List<PageRead> needed = new ArrayList<>(reads.size());
+    List<Disk.Read> atDisk = new ArrayList<>(reads.size());
+    for (PageRead read : reads) {
+      Disk.Read its = read.isCached(pages, tier) ? null : read.atDisk();
+      if (its != null) {
+        needed.add(read);
+        atDisk.add(its);
+      }
     }
-    byte[] all;
-    try {
-      all = file.readPages(keys[0], keys[keys.length - 1] + 1);
-    } catch (PermacodeException leftForTheReader) {
-      return;
+    boolean[] done = disk.readTogether(atDisk);
+    for (int i = 0; i < done.length; i++) {
+      if (done[i]) {
+        needed.get(i).hold(atDisk.get(i).into(), pages);
+      }
     }
+  }
+
+  private boolean isCached(PageTable pages, Tier tier) {
+    for (long key : keys) {
+      if (!pages.use(key, tier)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Disk.@Nullable Read atDisk() {
+    return file.readOf(keys[0], keys[keys.length - 1] + 1);
+  }
+
+  private void hold(byte[] all, PageTable pages) {
     int gapBytes = bytes() - keys.length * PAGE_BYTES;
     if (gapBytes == 0) {
       held = all;

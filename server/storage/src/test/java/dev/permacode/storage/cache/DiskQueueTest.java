@@ -43,7 +43,7 @@ class DiskQueueTest {
   }
 
   private final Deferring scheduler = new Deferring();
-  private final DiskQueue queue = new DiskQueue(scheduler, 1);
+  private final DiskQueue queue = new DiskQueue(scheduler, 1, () -> 16);
   private final StringBuilder order = new StringBuilder();
 
   private void run(char name, int count, Priority priority) {
@@ -68,7 +68,7 @@ class DiskQueueTest {
     "LOAD, LOAD, 0"
   })
   void aWriteRestsOnlyBesideHigherWork(Priority writer, Priority other, long millis) {
-    DiskQueue deep = new DiskQueue(scheduler, 8);
+    DiskQueue deep = new DiskQueue(scheduler, 8, () -> 16);
     AtomicLong ended = new AtomicLong();
     deep.turnsToWrite(writer)
         .take(
@@ -82,7 +82,7 @@ class DiskQueueTest {
 
   @Test
   void readsThatAreHeldBackTeachNothingOfTheDisk() {
-    DiskQueue deep = new DiskQueue(scheduler, 8);
+    DiskQueue deep = new DiskQueue(scheduler, 8, () -> 16);
     int before = deep.bytesPerOperation();
     Runnable upkeepMeanwhile =
         () -> {
@@ -99,16 +99,34 @@ class DiskQueueTest {
   @CsvSource({"3000, 12, 32", "16000, 12, 32", "80000, 12, 80", "500000, 12, 128", "500000, 2, 32"})
   void onlyAQuickDiskWithEnoughCoresGetsADeepQueue(long operations, int cores, int depth) {
     scheduler.cores = cores;
-    DiskQueue deep = new DiskQueue(scheduler, 128);
+    DiskQueue deep = new DiskQueue(scheduler, 128, () -> 16);
     assertThat(depthAfterReading(deep, operations)).isBetween(depth - 1, depth);
   }
 
   @Test
   void theQueueIsShallowAgainSoonAfterABurst() {
     scheduler.cores = 12;
-    DiskQueue deep = new DiskQueue(scheduler, 128);
+    DiskQueue deep = new DiskQueue(scheduler, 128, () -> 16);
     assertThat(depthAfterReading(deep, 500_000)).isEqualTo(128);
     assertThat(depthAfterReading(deep, 3000)).isEqualTo(32);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 1", "3000, 3", "16000, 8", "500000, 16"})
+  void aGroupIsNoMoreThanTheDiskEndsInAMoment(long operations, int reads) {
+    DiskQueue deep = new DiskQueue(scheduler, 128, () -> 16);
+    depthAfterReading(deep, operations);
+    assertThat(deep.mostReadsInAGroup()).isEqualTo(reads);
+  }
+
+  @Test
+  void aGroupTakesAPlaceForEachOfItsReads() {
+    DiskQueue deep = new DiskQueue(scheduler, 32, () -> 16);
+    List<Integer> others = new ArrayList<>();
+    Operation group = new Operation(8, 8 << 12, () -> others.add(scheduler.tasks.size()));
+    deep.run(Collections.nCopies(10, group), Priority.LOAD);
+    assertThat(1 + others.getFirst()).isEqualTo(4);
+    assertThat(deep.reads()).isEqualTo(80);
   }
 
   /** How many reads a batch starts at once, after 500 others at this rate. */
@@ -124,7 +142,7 @@ class DiskQueueTest {
 
   @Test
   void aWaitAdvancesWithTheOperationsAheadOfItButNotWithThoseBehind() {
-    DiskQueue deep = new DiskQueue(scheduler, 8);
+    DiskQueue deep = new DiskQueue(scheduler, 8, () -> 16);
     AtomicLong heard = new AtomicLong();
     List<Operation> others = Collections.nCopies(3, new Operation(1, () -> {}));
     Runnable lone =

@@ -81,7 +81,7 @@ class DiskRatesTest {
     for (double end = now + seconds; now < end; ) {
       int bytes = lengths.getAsInt();
       now += volume.secondsFor(bytes);
-      rates.noteRead(bytes, (long) (now * 1e9), true);
+      rates.noteReads(1, bytes, (long) (now * 1e9), true);
     }
   }
 }

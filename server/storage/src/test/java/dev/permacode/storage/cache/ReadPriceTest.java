@@ -60,7 +60,7 @@ class ReadPriceTest {
                     (double) unchargedBytes / 1e6 / megabytesASecond);
             unchargedBytes = 0;
           }
-          rates.noteRead(read.bytes(), (long) (now * 1e9), true);
+          rates.noteReads(1, read.bytes(), (long) (now * 1e9), true);
         }
       }
     }

@@ -5,16 +5,22 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Memory;
 import dev.permacode.storage.StoredFile;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 
 /** One folder of a drive, as one process sees it. */
 final class MountedDrive implements Disk {
 
+  private static final int MOST_READS_TOGETHER = 16;
+
   private final World world;
   private final Drive drive;
   private final SimProcess process;
   private final String folder;
+
+  /** When each read that the device already has will end, by its array. It is only looked up. */
+  private final IdentityHashMap<byte[], Long> started = new IdentityHashMap<>();
 
   MountedDrive(World world, Drive drive, SimProcess process, String folder) {
     this.world = world;
@@ -160,6 +166,22 @@ final class MountedDrive implements Disk {
   }
 
   @Override
+  public int mostReadsTogether() {
+    return MOST_READS_TOGETHER;
+  }
+
+  /** The device has all of them before the first ends. Each may then fail by itself. */
+  @Override
+  public boolean[] readTogether(List<Read> reads) {
+    for (Read read : reads) {
+      if (drive.device != null) {
+        started.put(read.into(), drive.device.transfer(read.into().length));
+      }
+    }
+    return Disk.super.readTogether(reads);
+  }
+
+  @Override
   public Memory newCacheMemory(long bytes) {
     long pages = drive.device == null ? Integer.MAX_VALUE : drive.device.cachePages();
     FaultyMemory memory = new FaultyMemory(drive, Math.min(bytes, pages * Memory.PAGE_BYTES));
@@ -199,7 +221,11 @@ final class MountedDrive implements Disk {
       process.proceed();
       Device device = drive.device;
       if (device != null) {
-        long ready = cached ? device.fetch(inode, position, length) : device.transfer(length);
+        Long begun = started.remove(into);
+        long ready =
+            begun != null
+                ? begun
+                : cached ? device.fetch(inode, position, length) : device.transfer(length);
         await(Duration.ofNanos(ready - world.nanos()));
       }
       begin("read", name, () -> {});

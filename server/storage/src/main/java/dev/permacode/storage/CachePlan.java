@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * What a node's cache is best filled with. For the shards that it serves, that is their outlines,
@@ -37,11 +38,18 @@ public final class CachePlan {
   private record Shard(ShardHolding holding, Indexes indexes, List<IndexRun> runs) {}
 
   private final Cache cache;
+  private final boolean onlyFilters;
   private final List<Shard> served = new ArrayList<>();
   private final List<Shard> held = new ArrayList<>();
   private final Map<IndexRun, UnsavedPages> filters = new LinkedHashMap<>();
 
   public CachePlan(Cache cache) {
+    this(cache, false);
+  }
+
+  /** See {@link FoldPolicy#onlyFilters}. */
+  public CachePlan(Cache cache, boolean onlyFilters) {
+    this.onlyFilters = onlyFilters;
     this.cache = cache;
   }
 
@@ -51,7 +59,8 @@ public final class CachePlan {
 
   /** Whether the cache has room for every run of the served shards, and so needs no filter. */
   public boolean indexFits() {
-    return runsOf(served).stream().mapToLong(IndexRun::bytes).sum() <= roomForIndex();
+    return !onlyFilters
+        && runsOf(served).stream().mapToLong(IndexRun::bytes).sum() <= roomForIndex();
   }
 
   private long roomForIndex() {
@@ -78,13 +87,13 @@ public final class CachePlan {
   /** Has the cache keep as much as fits, and sets pages aside for {@link #buildFilters}. */
   public void keep(BooleanSupplier mayGoOn) {
     Ranges ranges = tablesOf(served);
-    long room = roomForIndex();
-    if (!indexFits()) {
-      // A stand-in has no room for more, and would read them for each key.
-      held.forEach(shard -> shard.holding.index.wantOutlines(ranges));
-      room -= ranges.bytes();
-    }
-    FilterSizes sizes = FilterSizes.choose(served.stream().map(Shard::runs).toList(), room);
+    // A stand-in would otherwise read them for each key.
+    Ranges ofLevels = new Ranges();
+    Stream.concat(served.stream(), held.stream())
+        .forEach(shard -> shard.holding.index.wantLevelOutline(ofLevels));
+    ranges.addAll(ofLevels);
+    List<List<IndexRun>> runs = served.stream().map(Shard::runs).toList();
+    FilterSizes sizes = FilterSizes.choose(runs, roomForIndex() - ofLevels.bytes(), onlyFilters);
     sizes.filterPages().forEach((run, count) -> filters.put(run, pagesOfFilter(run, count)));
     for (IndexRun run : runsOf(served)) {
       if (run.filter().filter(its -> !its.pages().equals(filters.get(run))).isPresent()) {
@@ -127,6 +136,18 @@ public final class CachePlan {
     if (shard.holding.index.runs().contains(run)) {
       RunFilter.build(run, pages, pace);
     }
+  }
+
+  /** Whether a served shard has an old level. Loads then spend most of their time on the disk. */
+  public boolean hasSlices() {
+    return runsOf(served).stream().anyMatch(IndexRun::isSlice);
+  }
+
+  /** See {@link Cache#tryDisk}. It reads the slices. */
+  public boolean tryDisk(BooleanSupplier mayGoOn) {
+    Ranges slices = new Ranges();
+    runsOf(served).stream().filter(IndexRun::isSlice).forEach(slice -> slice.wantAll(slices));
+    return cache.tryDisk(slices, mayGoOn);
   }
 
   /** Reads the shards that are only held into memory that nothing else wants. */

@@ -117,12 +117,9 @@ public final class DirectDisk extends LocalDisk {
   @Override
   public void rename(String from, String to) {
     super.rename(from, to);
-    for (DirectReader file : unfinished) {
-      if (file.name.equals(from)) {
-        file.name = to;
-        unfinished.remove(file);
-      }
-    }
+    List<DirectReader> renamed = unfinished.stream().filter(it -> it.name.equals(from)).toList();
+    renamed.forEach(file -> file.name = to);
+    renamed.forEach(unfinished::remove);
   }
 
   void noteClosed(DirectReader file) {

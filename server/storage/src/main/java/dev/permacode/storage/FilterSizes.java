@@ -43,10 +43,12 @@ record FilterSizes(List<IndexRun> whole, Map<IndexRun, Integer> filterPages) {
   }
 
   private record Candidate(IndexRun run, List<Choice> choices) {
-    static Candidate of(IndexRun run, long stringsOfShard) {
+    static Candidate of(IndexRun run, long stringsOfShard, boolean onlyFilters) {
       double hits = Math.min(run.shareOfKeys(), RETURNING * run.count() / (double) stringsOfShard);
       List<Choice> choices = new ArrayList<>();
-      choices.add(new Choice(run.bytes(), 0, 0, run.staysInMemory()));
+      if (!onlyFilters) {
+        choices.add(new Choice(run.bytes(), 0, 0, run.staysInMemory()));
+      }
       choices.add(new Choice(0, run.shareOfKeys(), 0, false));
       run.filter().ifPresent(its -> choices.add(filter(run, hits, its.pages().count(), true)));
       for (double bits = LEAST_BITS; bits <= MOST_BITS; bits += STEP_BITS) {
@@ -71,17 +73,17 @@ record FilterSizes(List<IndexRun> whole, Map<IndexRun, Integer> filterPages) {
   }
 
   /** For these shards' runs, in so many bytes. Runs on the heap take none. */
-  static FilterSizes choose(List<List<IndexRun>> shards, long room) {
+  static FilterSizes choose(List<List<IndexRun>> shards, long room, boolean onlyFilters) {
     List<IndexRun> stored =
         shards.stream().flatMap(List::stream).filter(run -> run.file().isPresent()).toList();
-    if (stored.stream().mapToLong(IndexRun::bytes).sum() <= room) {
+    if (!onlyFilters && stored.stream().mapToLong(IndexRun::bytes).sum() <= room) {
       return new FilterSizes(stored, Map.of());
     }
     List<Candidate> candidates = new ArrayList<>();
     for (List<IndexRun> runs : shards) {
       runs.stream()
           .filter(run -> run.file().isPresent())
-          .forEach(run -> candidates.add(Candidate.of(run, runs.getLast().endRank())));
+          .forEach(run -> candidates.add(Candidate.of(run, runs.getLast().endRank(), onlyFilters)));
     }
     double price = lowestPriceThatFits(candidates, room);
     FilterSizes chosen = new FilterSizes(new ArrayList<>(), new LinkedHashMap<>());

@@ -8,8 +8,15 @@ package dev.permacode.storage;
  * @param mostSlices a power of two, since each slice is an open file. Past it, they grow instead.
  * @param evenIfCached whether a node folds though its cache holds all that it serves, or its
  *     strings are long. That only slows its hits, so it is for tests, whose shards are tiny.
+ * @param onlyFilters whether the cache keeps a filter of every run, however small, in place of the
+ *     run. It only costs memory and reads, so it too is for tests. See journal/filters.md.
  */
-public record FoldPolicy(int sliceEntries, int mostSlices, boolean evenIfCached) {
+public record FoldPolicy(
+    int sliceEntries, int mostSlices, boolean evenIfCached, boolean onlyFilters) {
+
+  public FoldPolicy(int sliceEntries, int mostSlices, boolean evenIfCached) {
+    this(sliceEntries, mostSlices, evenIfCached, false);
+  }
 
   /** Of 2^32 fingerprints, a new string then matches one in a slice at most 1.6% of the time. */
   public static final FoldPolicy DEFAULT = new FoldPolicy(1 << 26, 1 << 12, false);

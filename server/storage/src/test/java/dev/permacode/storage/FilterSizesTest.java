@@ -28,7 +28,7 @@ class FilterSizesTest {
   }
 
   private static FilterSizes choose(double bitsEach) {
-    return FilterSizes.choose(SHARDS, (long) (bitsEach * STRINGS / Byte.SIZE));
+    return FilterSizes.choose(SHARDS, (long) (bitsEach * STRINGS / Byte.SIZE), false);
   }
 
   private static double bitsEach(FilterSizes sizes) {
@@ -76,11 +76,11 @@ class FilterSizesTest {
     Cache cache = replica.holdings.cache();
     List<IndexRun> runs = replica.holdings.shard(0).index.runs();
     IndexRun run = runs.getFirst();
-    assertThat(FilterSizes.choose(List.of(runs), 11L * PAGE_BYTES).filterPages())
+    assertThat(FilterSizes.choose(List.of(runs), 11L * PAGE_BYTES, false).filterPages())
         .containsEntry(run, 6);
     RunFilter.build(run, cache.newUnsavedPages(7), _ -> {});
     assertThat(run.filter()).isPresent();
-    assertThat(FilterSizes.choose(List.of(runs), 11L * PAGE_BYTES).filterPages())
+    assertThat(FilterSizes.choose(List.of(runs), 11L * PAGE_BYTES, false).filterPages())
         .containsEntry(run, 7);
   }
 }

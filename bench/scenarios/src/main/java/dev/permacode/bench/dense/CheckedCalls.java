@@ -125,6 +125,13 @@ final class CheckedCalls {
     };
   }
 
+  /** Erases so many ids that never return, and doesn't wait while their files are rewritten. */
+  void erase(int count) {
+    Snapshot latest = dictionary.latest();
+    long[] ids = LongStream.of(draw(count)).map(id -> id + 1).toArray();
+    var _ = latest.erase(latest.find(past.spell(ids)));
+  }
+
   private static void require(boolean right, String what) {
     if (!right) {
       throw new BenchException("The cluster gave a wrong " + what + ".");

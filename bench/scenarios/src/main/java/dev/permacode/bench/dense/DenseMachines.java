@@ -1,11 +1,16 @@
 package dev.permacode.bench.dense;
 
 import dev.permacode.bench.lab.Figures;
+import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Report;
 import dev.permacode.client.LoadResult;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
@@ -31,6 +36,35 @@ public final class DenseMachines implements Callable<Integer> {
 
   /** A lost node's shards can then go to two others in equal parts. */
   private static final int SHARDS_PER_NODE = 2;
+
+  /** A shard then has eight slices, which are small beside the cache. */
+  private static final int FULL_SLICES_PER_SHARD = 6;
+
+  /** Of a hundredth of the strings each. Every shard is then due. */
+  private static final int LOADS_BEFORE_A_FOLD = 10;
+
+  private static final int ERASED_IDS = 200;
+  private static final Duration TIME_TO_BEGIN = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_HOURS = Duration.ofSeconds(4);
+
+  /**
+   * What goes on beside the hours. An erasure stands for a merge, since it rewrites large files.
+   */
+  enum Row {
+    WORST,
+    MERGE,
+    FOLD,
+    ZONE,
+    REPAIR;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Option(names = "--rows", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
+  private Set<Row> rows = EnumSet.allOf(Row.class);
 
   @Option(names = "--machines", description = "In the cluster that is played. Default: 6.")
   private int machines = 6;
@@ -66,35 +100,69 @@ public final class DenseMachines implements Callable<Integer> {
         new Report(spec.commandLine().getOut(), spec.commandLine().getErr(), options.json);
     int each = played(NEW * HOURS_A_YEAR * years / options.versions);
     Past past = new Past(options.workload, nodes, SHARDS_PER_NODE * nodes, options.versions, each);
-    long cacheMib = Math.round(CACHE_BYTES / shrink / (1 << 20));
-    String summary;
+    List<String> summary = new ArrayList<>();
     try (Rig rig = new Rig(options, past, !uncapped)) {
-      rig.prepare(cacheMib, report);
+      long sliceEntries = past.size() / past.shards() / FULL_SLICES_PER_SHARD;
+      rig.nodes.javaOptions = "-Dpermacode.sliceEntries=" + sliceEntries;
+      rig.prepare(cacheMib(), report);
+      report.add("stored", rig.stored());
       double floor = RETURNING / machines / READS_A_SECOND;
       report.add("floor", new Figures().with("whole_s", floor).with("zone_lost_s", 1.5 * floor));
-      // The node learns what its disk charges.
+      rig.nodes.capDisks(disk());
+      // The nodes measure their disks after a start.
+      rig.nodes.stop();
+      Figures start = new Figures().with("ready_s", rig.start(cacheMib()));
+      report.add("start", start.with("quiet_s", rig.nodes.awaitQuiet()));
       report.add("first hour", hour(rig));
-      summary = hours("worst hour", rig, report);
-      rig.nodes.loseZone();
-      summary += ", " + hours("zone lost", rig, report);
+      for (Row row : EnumSet.copyOf(rows)) {
+        bringAbout(row, rig, past);
+        summary.add(hours(row, rig, report));
+      }
     }
-    report.finish(summary + "; every answer checked");
+    report.finish(String.join(", ", summary) + "; every answer checked");
     return 0;
   }
 
-  private String hours(String label, Rig rig, Report report) throws IOException {
+  private long cacheMib() {
+    return Math.round(CACHE_BYTES / shrink / (1 << 20));
+  }
+
+  /** Lets earlier background work end at full speed, and starts the row's under the caps. */
+  private void bringAbout(Row row, Rig rig, Past past) throws IOException {
+    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
+    rig.nodes.awaitQuiet();
+    if (row == Row.FOLD) {
+      for (int load = 0; load < LOADS_BEFORE_A_FOLD; load++) {
+        var _ = rig.calls().hour((int) (past.size() / 100), 0).get();
+      }
+    }
+    rig.nodes.capDisks(disk());
+    switch (row) {
+      case WORST, FOLD -> {}
+      case MERGE -> rig.calls().erase(ERASED_IDS);
+      case ZONE -> rig.nodes.loseZone();
+      case REPAIR -> {
+        rig.nodes.loseZone();
+        rig.nodes.wipeLost();
+        rig.launch(cacheMib());
+      }
+    }
+    Meter.pause(TIME_TO_BEGIN);
+  }
+
+  private String hours(Row row, Rig rig, Report report) throws IOException {
     List<Figures> hours = new ArrayList<>();
     for (int number = 1; number <= options.hours; number++) {
-      rig.nodes.awaitQuiet();
-      hours.add(report.add(label + " " + number, hour(rig)));
+      double beside = rig.measure(() -> Meter.pause(BETWEEN_HOURS)).get("read_gb") * 1e9;
+      double share = disk().secondsFor(0, beside) / (double) BETWEEN_HOURS.toSeconds();
+      hours.add(report.add(row + " " + number, hour(rig).with("disk_busy_before", share)));
     }
-    return report.sumUp(label, hours);
+    return report.sumUp(row.toString(), hours);
   }
 
   private Figures hour(Rig rig) throws IOException {
     Supplier<LoadResult> load = rig.calls().hour(played(NEW), played(RETURNING));
     Figures phases = new Figures();
-    rig.nodes.capDisks(disk());
     Figures used =
         rig.measure(
             () -> {
@@ -104,7 +172,6 @@ public final class DenseMachines implements Callable<Integer> {
                   .forEach((name, time) -> phases.with(name + "_s", (double) time.toNanos() / 1e9));
               phases.with("strikes", result.strikes());
             });
-    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
     return used.with("disk_s", disk().secondsFor(used.get("reads"), used.get("read_gb") * 1e9))
         .with(phases);
   }

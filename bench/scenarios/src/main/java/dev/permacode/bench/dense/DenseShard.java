@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
-import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -70,7 +69,7 @@ public final class DenseShard implements Callable<Integer> {
   @Option(names = "--rows", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
   private Set<Row> rows = EnumSet.allOf(Row.class);
 
-  @Option(names = "--capped", description = "Give timed hours a shard's share of the disk.")
+  @Option(names = "--capped", description = "Give the node a shard's share of the disk.")
   private boolean capped;
 
   @Mixin private RigOptions options = new RigOptions();
@@ -95,7 +94,8 @@ public final class DenseShard implements Callable<Integer> {
     Past past = new Past(options.workload, 1, 1, options.versions, scaled(NEW));
     try (Rig rig = new Rig(options, past, capped)) {
       rig.prepare(cacheMib(USUAL_MIB), report);
-      report.add("stored", stored(rig, past));
+      rig.nodes.capDisks(disk());
+      report.add("stored", rig.stored());
       report.add("floor of an hour", floor());
       for (Row row : rows) {
         switch (row) {
@@ -109,14 +109,6 @@ public final class DenseShard implements Callable<Integer> {
     }
     report.finish(past.size() + " strings; every answer checked");
     return 0;
-  }
-
-  private static Figures stored(Rig rig, Past past) throws IOException {
-    double index = (double) rig.indexFiles().stream().mapToLong(it -> it.toFile().length()).sum();
-    double all = (double) FileUtils.sizeOfDirectory(rig.nodes.dataOf(0).toFile());
-    return new Figures()
-        .with("bytes_a_string", all / (double) past.size())
-        .with("of_which_index", index / (double) past.size());
   }
 
   /** One read of one page for each returning string. */
@@ -135,13 +127,11 @@ public final class DenseShard implements Callable<Integer> {
 
   private Figures hour(Rig rig, int returning) throws IOException {
     Supplier<LoadResult> load = rig.calls().hour(scaled(NEW), returning);
-    rig.nodes.capDisks(disk());
     Figures used =
         rig.measure(
             () -> {
               var _ = load.get();
             });
-    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
     return withDiskSeconds(used);
   }
 

@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 
 /** A rig's nodes, in three zones. Each is started by itself, with a given cache and disk. */
 final class Nodes {
@@ -60,13 +62,18 @@ final class Nodes {
   private final List<DiskCap> caps = new ArrayList<>();
   private final Map<Integer, Process> running = new ConcurrentSkipListMap<>();
 
+  private DiskCap.Rates capped = DiskCap.Rates.UNLIMITED;
+
+  /** For the nodes that are started from now on. */
+  String javaOptions = "";
+
   /** They take twice as many ports as there are nodes. */
-  Nodes(Path launcher, Path folder, int count, int firstPort, boolean capped) throws IOException {
+  Nodes(Path launcher, Path folder, int count, int firstPort, boolean mayCap) throws IOException {
     this.launcher = launcher;
     this.folder = folder;
     this.count = count;
     this.firstPort = firstPort;
-    for (int node = 0; capped && node < count; node++) {
+    for (int node = 0; mayCap && node < count; node++) {
       caps.add(new DiskCap(folder, node));
     }
   }
@@ -104,12 +111,14 @@ final class Nodes {
                 "--repair-after=24h",
                 "--memory=" + memory,
                 "--cache-mib=" + cacheMib));
-        running.put(
-            node,
+        ProcessBuilder builder =
             new ProcessBuilder(command)
                 .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(logOf(node).toFile()))
-                .start());
+                .redirectOutput(Redirect.appendTo(logOf(node).toFile()));
+        builder
+            .environment()
+            .merge("PERMACODE_JAVA_OPTS", javaOptions, (old, more) -> old + " " + more);
+        running.put(node, builder.start());
       }
     }
   }
@@ -204,7 +213,9 @@ final class Nodes {
     return busySeconds;
   }
 
+  /** The caps last through restarts. */
   void capDisks(DiskCap.Rates rates) throws IOException {
+    capped = rates;
     for (DiskCap cap : caps) {
       cap.set(rates);
     }
@@ -213,15 +224,27 @@ final class Nodes {
   /** Kills the nodes of the last zone. */
   void loseZone() {
     for (int node = ZONES - 1; node < count; node += ZONES) {
-      Objects.requireNonNull(running.remove(node)).destroyForcibly().onExit().join();
+      Optional.ofNullable(running.remove(node))
+          .ifPresent(it -> it.destroyForcibly().onExit().join());
+    }
+  }
+
+  /** Empties the folders of the nodes that are down. */
+  void wipeLost() throws IOException {
+    for (int node = 0; node < count; node++) {
+      if (!running.containsKey(node)) {
+        FileUtils.deleteDirectory(dataOf(node).getParent().toFile());
+      }
     }
   }
 
   void stop() throws IOException {
     // A process can't end until its reads have.
+    DiskCap.Rates before = capped;
     capDisks(DiskCap.Rates.UNLIMITED);
     running.values().forEach(Process::destroy);
     running.values().forEach(process -> process.onExit().join());
     running.clear();
+    capDisks(before);
   }
 }

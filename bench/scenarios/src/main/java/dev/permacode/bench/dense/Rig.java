@@ -93,7 +93,7 @@ final class Rig implements Closeable {
   /** Starts the nodes, forges the past unless they have it, and waits until they are quiet. */
   void prepare(long cacheMib, Report report) throws IOException {
     long start = System.nanoTime();
-    nodes.launch(options.nodeMemory, cacheMib);
+    launch(cacheMib);
     if (options.original != null) {
       nodes.command("resume", "--nothing-lost");
     } else if (!isForged()) {
@@ -135,9 +135,14 @@ final class Rig implements Closeable {
   /** Starts the nodes that are down, and returns the seconds until all were ready. */
   double start(long cacheMib) throws IOException {
     long start = System.nanoTime();
-    nodes.launch(options.nodeMemory, cacheMib);
+    launch(cacheMib);
     nodes.awaitReady();
     return Meter.secondsSince(start);
+  }
+
+  /** The same, with no wait. */
+  void launch(long cacheMib) throws IOException {
+    nodes.launch(options.nodeMemory, cacheMib);
   }
 
   /** The work's time, and what it cost the node that read the most meanwhile. */
@@ -163,6 +168,15 @@ final class Rig implements Closeable {
           .sorted(Comparator.comparingLong(file -> -file.toFile().length()))
           .toList();
     }
+  }
+
+  /** On the first node. */
+  Figures stored() throws IOException {
+    double index = (double) indexFiles().stream().mapToLong(it -> it.toFile().length()).sum();
+    double all = (double) FileUtils.sizeOfDirectory(nodes.dataOf(0).toFile());
+    return new Figures()
+        .with("bytes_a_string", all / (double) kept.past.size())
+        .with("of_which_index", index / (double) kept.past.size());
   }
 
   private void stopNodes() {

@@ -32,11 +32,15 @@ final class CheckLog {
   private final Map<String, Indexed> indexed = new TreeMap<>();
   private long whole;
 
+  /** See {@link CheckTimes#bytesPerRead}. A load that comes just after a start needs it. */
+  volatile int bytesPerRead;
+
   CheckLog(Scheduler scheduler, Disk disk, Duration period) {
     this.scheduler = scheduler;
     this.period = period;
     this.file = new RecordFile<>(scheduler, disk, "checks", CheckTimes.class);
-    CheckTimes saved = readIfPossible(file).orElse(new CheckTimes(NEVER, List.of(), List.of()));
+    CheckTimes saved = readIfPossible(file).orElse(new CheckTimes(NEVER, List.of(), List.of(), 0));
+    this.bytesPerRead = saved.bytesPerRead();
     this.whole = saved.whole();
     saved.indexed().forEach(each -> indexed.put(each.name(), each));
     saved.files().forEach(each -> checked.put(each.name(), each.at()));
@@ -120,6 +124,7 @@ final class CheckLog {
     return new CheckTimes(
         whole,
         times.entrySet().stream().map(e -> new Checked(e.getKey(), e.getValue())).toList(),
-        List.copyOf(indexed.values()));
+        List.copyOf(indexed.values()),
+        bytesPerRead);
   }
 }

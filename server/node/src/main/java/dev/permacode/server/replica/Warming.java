@@ -1,5 +1,6 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.core.env.Deadline;
 import dev.permacode.storage.CachePlan;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.cache.Cache;
@@ -15,6 +16,14 @@ final class Warming {
   /** A pass looks at every cached page, so a stream of small loads must not get one each. */
   private static final Duration REST = Duration.ofSeconds(2);
 
+  /** A larger cache rests so much longer. */
+  private static final long BYTES_PER_REST = 4L << 30;
+
+  /** A volume can be given other limits while it is in use. */
+  private static final Duration TRIAL_EVERY = Duration.ofDays(1);
+
+  private static final Duration RETRY_TRIAL = Duration.ofMinutes(10);
+
   private final Machine machine;
   private final Cache cache;
   private final Replicas replicas;
@@ -22,6 +31,7 @@ final class Warming {
   private final Chore chore;
   private volatile long changesSeen = -1;
   private volatile boolean warm;
+  private volatile Deadline nextTrial;
 
   /** The pace holds the building of filters back while a load is served. */
   Warming(Machine machine, Replicas replicas, LongConsumer pace) {
@@ -29,6 +39,7 @@ final class Warming {
     this.machine = machine;
     this.cache = machine.cache();
     this.replicas = replicas;
+    this.nextTrial = new Deadline(machine.scheduler(), Duration.ZERO);
     this.chore = new Chore(machine.scheduler(), REST, this::fill);
   }
 
@@ -58,7 +69,9 @@ final class Warming {
   private void fill() {
     long changes = changes();
     // What is written enters the cache, so a young dictionary needs no pass.
-    if (!holdsAll() || cache.usage().heldBytes() > cache.capacity() / 2) {
+    if (!holdsAll()
+        || machine.foldPolicy().onlyFilters()
+        || cache.usage().heldBytes() > cache.capacity() / 2) {
       keep(plan());
     }
     warm = true;
@@ -70,7 +83,7 @@ final class Warming {
       plan().fillUnused(this::isIdle);
     }
     changesSeen = isIdle() ? changes : changesSeen;
-    machine.scheduler().sleep(REST);
+    machine.scheduler().sleep(REST.multipliedBy(Math.max(1, cache.capacity() / BYTES_PER_REST)));
   }
 
   private void keep(CachePlan plan) {
@@ -82,6 +95,13 @@ final class Warming {
     }
     plan.keep(mayGoOn);
     plan.buildFilters(machine.scheduler(), Math.ceilDiv(machine.workers(), 2), pace);
+    if (!plan.hasSlices()) {
+      cache.setTriedBytesPerRead(0);
+      nextTrial = new Deadline(machine.scheduler(), Duration.ZERO);
+    } else if (nextTrial.passed()) {
+      boolean succeeded = plan.tryDisk(mayGoOn);
+      nextTrial = new Deadline(machine.scheduler(), succeeded ? TRIAL_EVERY : RETRY_TRIAL);
+    }
   }
 
   private boolean holdsAll() {
@@ -95,7 +115,7 @@ final class Warming {
 
   private CachePlan plan() {
     int self = machine.membership().id();
-    CachePlan plan = new CachePlan(cache);
+    CachePlan plan = new CachePlan(cache, machine.foldPolicy().onlyFilters());
     for (Replica replica : replicas.allOpen()) {
       Shards shards = replica.shards;
       shards.holdings.addTo(plan, shard -> shards.layout().holdersOf(shard)[0] == self);

@@ -61,6 +61,13 @@ class CheckLogTest {
   }
 
   @Test
+  void whatTheDiskChargesOutlastsARestart() {
+    log.bytesPerRead = 10_000;
+    restart();
+    assertThat(log.bytesPerRead).isEqualTo(10_000);
+  }
+
+  @Test
   void restartsDontPutTheScrubOff() {
     check("a", "b");
     for (int hours = 5; hours < 24; hours += 5) {

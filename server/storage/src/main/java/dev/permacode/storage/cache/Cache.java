@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -42,16 +43,21 @@ public final class Cache {
   private final PopularTable popular;
   private final List<Ranges> keptForNow = new CopyOnWriteArrayList<>();
   private final LaterReads later = new LaterReads();
+  private final Scheduler scheduler;
   private final Disk disk;
   private final int searches;
   private final DiskQueue queue;
   private final AtomicLong files = new AtomicLong();
+
+  /** What the last {@link #tryDisk} found, or 0. */
+  private volatile int triedBytesPerRead;
 
   /** The reads are those of the disk. They and the hits count from when the node started. */
   public record Usage(
       long capacityBytes, long heldBytes, long reads, long bytesRead, long pairHits) {}
 
   public Cache(Scheduler scheduler, Disk disk, long bytes) {
+    this.scheduler = scheduler;
     this.disk = disk;
     this.searches = scheduler.parallelism() + 1;
     Memory memory = disk.newCacheMemory(bytes);
@@ -138,7 +144,7 @@ public final class Cache {
       return;
     }
     List<PageRead> reads =
-        plan.reads(queue.bytesPerOperation(), Math.min(mostPagesInARead(), batchPages() / 2));
+        plan.reads(bytesPerRead(), Math.min(mostPagesInARead(), batchPages() / 2));
     // More would push each other out before they were used.
     int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
     if (!forLookups || plan.count() <= room) {
@@ -281,7 +287,7 @@ public final class Cache {
               plan.add(file, key);
             }
           });
-      read(plan.reads(queue.bytesPerOperation(), mostPagesInARead()), tier, Priority.UPKEEP);
+      read(plan.reads(bytesPerRead(), mostPagesInARead()), tier, Priority.UPKEEP);
     }
   }
 
@@ -299,6 +305,32 @@ public final class Cache {
    */
   public <T> T observing(Runnable listener, Supplier<T> work) {
     return queue.observing(listener, work);
+  }
+
+  /** How many bytes take the disk as long as one read does. */
+  private int bytesPerRead() {
+    int tried = triedBytesPerRead;
+    return tried > 0 ? tried : queue.bytesPerOperation();
+  }
+
+  /**
+   * Measures what the disk charges, by reading within these ranges for some seconds. If that
+   * succeeds, reads are planned by the outcome from then on, and it returns true.
+   */
+  public boolean tryDisk(Ranges ranges, BooleanSupplier mayGoOn) {
+    OptionalInt found = new DiskTrial(scheduler, disk, queue, ranges, mayGoOn).bytesPerOperation();
+    found.ifPresent(this::setTriedBytesPerRead);
+    return found.isPresent();
+  }
+
+  /** 0 until a {@link #tryDisk} has succeeded. */
+  public int triedBytesPerRead() {
+    return triedBytesPerRead;
+  }
+
+  /** For what an earlier process found. */
+  public void setTriedBytesPerRead(int bytes) {
+    triedBytesPerRead = bytes;
   }
 
   /** Gives one read of the disk its turn. It need not be of a cached file. */

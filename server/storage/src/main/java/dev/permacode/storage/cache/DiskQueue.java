@@ -330,8 +330,8 @@ final class DiskQueue {
       reads += places;
       bytesRead += job.operation.bytesRead;
       rates.noteReads(places, job.operation.bytesRead, now, atALimit);
-      depth = (int) Math.min(mostDepth, Math.max(USUAL_DEPTH, rates.readsIn(QUEUED_TIME)));
       length.noteRead(job.operation.bytesRead, now - lastFreedNanos);
+      depth = (int) Math.min(mostDepth, Math.max(USUAL_DEPTH, rates.readsIn(QUEUED_TIME)));
     }
     lastFreedNanos = now;
   }
@@ -343,7 +343,8 @@ final class DiskQueue {
 
   /** No more than the disk ends in a moment, so that a group holds nothing up. */
   synchronized int mostReadsInAGroup() {
-    int most = Math.min(mostReadsTogether.getAsInt(), depth / LEAST_GROUPS);
+    int most =
+        length.isCrawling() ? 1 : Math.min(mostReadsTogether.getAsInt(), depth / LEAST_GROUPS);
     return Math.clamp(rates.readsIn(QUEUED_TIME), 1, Math.max(1, most));
   }
 

@@ -37,7 +37,7 @@ public final class Ranges {
     }
   }
 
-  void addAll(Ranges others) {
+  public void addAll(Ranges others) {
     for (int i = 0; i < others.count; i++) {
       addFrom(others, i);
     }

@@ -20,6 +20,11 @@ final class ReadLength {
     nanos = KEPT_OF_THE_PAST * nanos + (double) Math.max(0, took);
   }
 
+  /** Whether reads have to be shorter than usual. */
+  boolean isCrawling() {
+    return mostPages() < ReadPlan.MAX_PAGES;
+  }
+
   int mostPages() {
     return nanos == 0
         ? ReadPlan.MAX_PAGES

@@ -103,12 +103,14 @@ public record Settings(
   }
 
   /**
-   * In three runs of eight, a shard of a few strings has an old level in slices. This too goes by
-   * high bits.
+   * In three runs of eight, a shard of a few strings has an old level in slices, and in two of
+   * those its runs have filters. This too goes by high bits.
    */
   public FoldPolicy foldPolicy() {
     int draw = (int) (hashSeed >>> 57 & 7);
-    return draw >= 1 && draw <= 3 ? new FoldPolicy(2 << (2 * draw), 8, true) : FoldPolicy.DEFAULT;
+    return draw >= 1 && draw <= 3
+        ? new FoldPolicy(2 << (2 * draw), 8, true, draw != 2)
+        : FoldPolicy.DEFAULT;
   }
 
   public int majority() {

@@ -1,0 +1,119 @@
+package dev.permacode.storage.cache;
+
+import static dev.permacode.core.env.Memory.PAGE_BYTES;
+
+import dev.permacode.core.Digests;
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.storage.cache.DiskQueue.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Measures a disk's two limits, with a few seconds of the shortest reads and then of the longest.
+ * {@link DiskRates} can't learn them well from a dense node's loads, whose reads are all about as
+ * long as its last guess made them. See journal/quick-disks.md.
+ */
+final class DiskTrial {
+  /** Batches double until one takes so long. The earlier ones use up any short burst. */
+  private static final Duration LEAST_TIME = Duration.ofSeconds(1);
+
+  private static final int FIRST_BATCH = 8;
+
+  /** A batch that would read the files more often says more of the device's cache than of it. */
+  private static final int MOST_PASSES = 4;
+
+  private static final int MOST_BATCH = 1 << 20;
+
+  /** A batch counts if other work adds at most one read or byte to so many. */
+  private static final int OWN_PER_FOREIGN = 10;
+
+  private final Scheduler scheduler;
+  private final Disk disk;
+  private final DiskQueue queue;
+  private final Ranges ranges;
+  private final BooleanSupplier mayGoOn;
+  private final AtomicBoolean failed = new AtomicBoolean();
+
+  /** It reads within the ranges, and keeps nothing. */
+  DiskTrial(
+      Scheduler scheduler, Disk disk, DiskQueue queue, Ranges ranges, BooleanSupplier mayGoOn) {
+    this.scheduler = scheduler;
+    this.disk = disk;
+    this.queue = queue;
+    this.ranges = ranges;
+    this.mayGoOn = mayGoOn;
+  }
+
+  /** How many bytes take as long as one read. Empty if it was disturbed, or the files are small. */
+  OptionalInt bytesPerOperation() {
+    OptionalDouble nanosPerShort = nanosPerRead(1);
+    OptionalDouble nanosPerLong =
+        nanosPerShort.isEmpty() ? nanosPerShort : nanosPerRead(ReadPlan.MAX_PAGES);
+    if (nanosPerLong.isEmpty()) {
+      return OptionalInt.empty();
+    }
+    double share = nanosPerShort.orElseThrow() / nanosPerLong.orElseThrow();
+    return OptionalInt.of(
+        Math.clamp((long) (share * ReadPlan.MAX_BYTES), PAGE_BYTES, ReadPlan.MAX_BYTES));
+  }
+
+  private OptionalDouble nanosPerRead(int pages) {
+    long most = Math.min(MOST_BATCH, MOST_PASSES * ranges.pages() / pages);
+    for (int count = FIRST_BATCH; count <= most && mayGoOn.getAsBoolean(); count *= 2) {
+      List<Operation> batch = batchOf(count, pages);
+      long reads = queue.reads() + count;
+      long bytes = queue.bytesRead() + (long) count * pages * PAGE_BYTES;
+      long start = scheduler.nanoTime();
+      queue.run(batch, Priority.LOAD);
+      Duration took = scheduler.since(start);
+      // Of the two, only the limit that these reads meet matters.
+      long foreign =
+          pages == 1 ? queue.reads() - reads : (queue.bytesRead() - bytes) / pages / PAGE_BYTES;
+      if (failed.get()) {
+        break;
+      } else if (took.compareTo(LEAST_TIME) >= 0) {
+        return foreign * OWN_PER_FOREIGN <= count
+            ? OptionalDouble.of((double) took.toNanos() / (double) (count + foreign))
+            : OptionalDouble.empty();
+      }
+    }
+    return OptionalDouble.empty();
+  }
+
+  private List<Operation> batchOf(int count, int pages) {
+    int together = pages == 1 ? queue.mostReadsInAGroup() : 1;
+    List<Operation> batch = new ArrayList<>();
+    long firstSeed = scheduler.randomLong();
+    for (int left = count; left > 0; left -= together) {
+      int reads = Math.min(left, together);
+      long seed = firstSeed + left;
+      batch.add(new Operation(reads, reads * pages * PAGE_BYTES, () -> read(reads, pages, seed)));
+    }
+    return batch;
+  }
+
+  private void read(int count, int pages, long seed) {
+    List<Disk.Read> reads = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      long draw = Digests.mix(seed - i);
+      int range = (int) Math.unsignedMultiplyHigh(draw, ranges.count());
+      long first = ranges.firstKey(range);
+      first += Math.floorMod(draw, Math.max(1, ranges.lastKey(range) + 1 - first - pages));
+      Disk.Read read = ranges.file(range).readOf(first, first + pages);
+      if (read == null) {
+        failed.set(true);
+        return;
+      }
+      reads.add(read);
+    }
+    for (boolean done : disk.readTogether(reads)) {
+      failed.compareAndSet(false, !done);
+    }
+  }
+}

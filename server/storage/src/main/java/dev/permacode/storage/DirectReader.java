@@ -7,12 +7,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
 
 /** A finished file that many threads read around the page cache, each just what it asks for. */
 final class DirectReader implements FinishedFile {
   private final DirectDisk disk;
   private final FileChannel channel;
   private final BlockPool pool;
+  private final Optional<Object> identity;
 
   /** A file is opened before it gets its lasting name. */
   volatile String name;
@@ -28,6 +33,7 @@ final class DirectReader implements FinishedFile {
     this.name = name;
     this.channel = channel;
     this.pool = pool;
+    this.identity = identityOf(disk.pathOf(name));
   }
 
   @Override
@@ -70,10 +76,30 @@ final class DirectReader implements FinishedFile {
   /** The number stays this file's until it is returned. It may be {@link KernelReads#NO_FILE}. */
   synchronized int borrowDescriptor() {
     if (descriptor == KernelReads.NO_FILE && !closed) {
-      descriptor = KernelReads.open(disk.pathOf(name));
+      descriptor = openAgain();
     }
     borrowers++;
     return closed ? KernelReads.NO_FILE : descriptor;
+  }
+
+  /** Another file may have taken the name, and its bytes must not pass for this one's. */
+  private int openAgain() {
+    Path path = disk.pathOf(name);
+    int opened = KernelReads.open(path);
+    if (opened == KernelReads.NO_FILE
+        || (identity.isPresent() && identity.equals(identityOf(path)))) {
+      return opened;
+    }
+    KernelReads.close(opened);
+    return KernelReads.NO_FILE;
+  }
+
+  private static Optional<Object> identityOf(Path file) {
+    try {
+      return Optional.ofNullable(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+    } catch (IOException gone) {
+      return Optional.empty();
+    }
   }
 
   synchronized void returnDescriptor() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the kernel several direct reads in one call, and waits for them in another (Linux's {@code
- * io_submit}). That takes a third of the processor time of a thread for each. The JDK has no such
+ * io_submit}). That saves waking a thread for each (journal/quick-disks.md). The JDK has no such
  * call, and containers often forbid io_uring. Reusable; not thread-safe.
  */
 final class KernelReads {
@@ -72,15 +72,22 @@ final class KernelReads {
   }
 
   /**
-   * Empty if the kernel refuses, as it does past {@code fs.aio-max-nr}. It lasts for the process.
+   * Empty if the kernel refuses, as it does past {@code fs.aio-max-nr}, or if a container forbids
+   * any of the three calls. It lasts for the process.
    */
   static Optional<KernelReads> create() {
     try (Arena briefly = Arena.ofConfined()) {
       MemorySegment context = briefly.allocate(JAVA_LONG);
       return CALLS == null || call(calls().setUp, MOST, context.address(), 0, 0) < 0
           ? Optional.empty()
-          : Optional.of(new KernelReads(context.get(JAVA_LONG, 0)));
+          : Optional.of(new KernelReads(context.get(JAVA_LONG, 0))).filter(KernelReads::works);
     }
+  }
+
+  /** Submits nothing and waits for nothing. Reads that can't be waited for would never end. */
+  private boolean works() {
+    return call(calls().submit, context, 0, pointers.address(), 0) == 0
+        && call(calls().getEvents, context, 0, MOST, events.address()) == 0;
   }
 
   /** Returns a descriptor for direct reads, or {@link #NO_FILE}. The JDK doesn't show its own. */

@@ -53,7 +53,7 @@ final class ReadsTogether {
       refused = true;
       LOG.log(
           Level.INFO,
-          "The kernel refuses io_setup, so each read of the disk takes a thread. Is fs.aio-max-nr used up?");
+          "The kernel refuses asynchronous reads, so each read of the disk takes a thread and more processor time. Allow io_setup, io_submit and io_getevents, or raise fs.aio-max-nr.");
     }
     return kernel;
   }

@@ -1,10 +1,12 @@
 package dev.permacode.storage;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.core.env.Disk;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -14,7 +16,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real files, and the real kernel. */
 class ReadsTogetherTest {
@@ -93,6 +98,54 @@ class ReadsTogetherTest {
         assertThat(disk.readTogether(reads)).containsExactly(true, true);
         reads.forEach(this::assertRight);
       }
+    }
+  }
+
+  @Test
+  void aFileThatHasTakenTheNameIsNotReadInItsPlace() throws IOException {
+    try (Disk.File file = disk.openBulk("a")) {
+      Files.write(folder.resolve("b"), new byte[SIZE]);
+      disk.rename("b", "a");
+      assertTwoReadsAreRight(file);
+    }
+  }
+
+  private void assertTwoReadsAreRight(Disk.File file) {
+    List<Disk.Read> reads = List.of(read(file, 5, 10), read(file, 70_000, 5000));
+    assertThat(disk.readTogether(reads)).containsExactly(true, true);
+    reads.forEach(this::assertRight);
+  }
+
+  @Test
+  void aFileThatIsCutShortFailsOnlyTheReadsPastItsEnd() throws IOException {
+    try (Disk.File file = disk.openBulk("a");
+        FileChannel writer = FileChannel.open(folder.resolve("a"), WRITE)) {
+      writer.truncate(10_000);
+      List<Disk.Read> reads =
+          List.of(read(file, 8192, 4096), read(file, 4096, 4096), read(file, 20_000, 1));
+      assertThat(disk.readTogether(reads)).containsExactly(false, true, false);
+      assertRight(reads.get(1));
+    }
+  }
+
+  @Test
+  void anInterruptNeitherEndsTheWaitNorClosesTheFile() {
+    try (Disk.File file = disk.openBulk("a")) {
+      Thread.currentThread().interrupt();
+      assertTwoReadsAreRight(file);
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(read(file, 0, 1).attempt()).isTrue();
+    }
+  }
+
+  /** The numbers are those of io_setup, io_getevents and io_submit. */
+  @ParameterizedTest
+  @ValueSource(ints = {206, 208, 209})
+  @EnabledOnOs(architectures = "amd64")
+  void readsGoOnWhereAContainerForbidsACall(int call) throws Exception {
+    try (Disk.File file = disk.openBulk("a")) {
+      ForbiddenCall.runWithout(call, () -> assertTwoReadsAreRight(file));
+      assertThat(disk.mostReadsTogether()).isOne();
     }
   }
 

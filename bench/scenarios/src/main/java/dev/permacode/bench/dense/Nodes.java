@@ -89,7 +89,11 @@ final class Nodes {
   }
 
   Path dataOf(int node) {
-    return folder.resolve("node-" + node + "/data");
+    return folderOf(node).resolve("data");
+  }
+
+  private Path folderOf(int node) {
+    return folder.resolve("node-" + node);
   }
 
   /** Starts those that are down, and doesn't wait for them. */
@@ -102,7 +106,7 @@ final class Nodes {
             List.of(
                 launcher.toString(),
                 "node",
-                "--data=" + dataOf(node).getParent(),
+                "--data=" + folderOf(node),
                 "--listen=" + address(node),
                 "--seeds=" + seeds(),
                 "--http=" + address(count + node),
@@ -233,7 +237,7 @@ final class Nodes {
   void wipeLost() throws IOException {
     for (int node = 0; node < count; node++) {
       if (!running.containsKey(node)) {
-        FileUtils.deleteDirectory(dataOf(node).getParent().toFile());
+        FileUtils.deleteDirectory(folderOf(node).toFile());
       }
     }
   }

@@ -132,6 +132,10 @@ public record Cluster(
     return used;
   }
 
+  public double nodesCoreSeconds() throws IOException {
+    return runningNodes().stream().mapToDouble(Proc::coreSeconds).sum();
+  }
+
   /** Gives the worker's session the least share of the cores, as its service has. */
   public void lowerWorker() throws IOException {
     for (ProcessHandle worker : worker()) {

@@ -1,8 +1,8 @@
 package dev.permacode.bench.scenario;
 
 import dev.permacode.bench.BenchException;
+import dev.permacode.bench.Parallel;
 import dev.permacode.bench.check.Ledger;
-import dev.permacode.bench.data.Speller;
 import dev.permacode.bench.data.Zipf;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
@@ -14,9 +14,12 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +33,9 @@ final class SmallLoader implements AutoCloseable {
   private final Lab lab;
   private final Permacode client;
   private final Dictionary dictionary;
-  private final Speller speller;
   private final Zipf returning;
-  private final Queue<Answer> unchecked = new ArrayDeque<>();
+  private final Queue<Answer> unchecked =
+      new PriorityQueue<>(Comparator.comparingLong(it -> it.loaded.result().version()));
   private long nextId;
   private long draws;
   private @Nullable LoadResult slowest;
@@ -43,7 +46,6 @@ final class SmallLoader implements AutoCloseable {
     this.lab = lab;
     client = lab.cluster().connect();
     dictionary = client.dictionary(Lab.DICTIONARY);
-    speller = lab.traffic().speller();
     nextId = lab.ledger().size();
     returning = new Zipf(nextId, nextId);
   }
@@ -56,26 +58,52 @@ final class SmallLoader implements AutoCloseable {
 
   /** Runs loads one after another, and checks them. */
   Figures loadAndCheck(int loads) throws IOException {
+    return loadAndCheck(loads, ROWS, 1);
+  }
+
+  /** The same for bursts of so many loads at once, each of so many rows. */
+  Figures loadAndCheck(int bursts, int rows, int atOnce) throws IOException {
     Latencies latencies = new Latencies();
-    for (int load = 0; load < loads; load++) {
-      load(latencies);
+    double before = lab.cluster().nodesCoreSeconds();
+    for (int burst = 0; burst < bursts; burst++) {
+      List<long[]> ids = Stream.generate(() -> nextIds(rows)).limit(atOnce).toList();
+      if (atOnce == 1) {
+        load(ids.getFirst(), latencies);
+      } else {
+        Parallel.allAtOnce(atOnce, each -> load(ids.get(each), latencies));
+      }
     }
+    double coreMillis = 1000 * (lab.cluster().nodesCoreSeconds() - before) / bursts / atOnce;
     checkBefore(Long.MAX_VALUE);
-    return latencies.figures().with(takeSlowest());
+    return latencies.figures().with("nodes_core_ms", coreMillis).with(takeSlowest());
+  }
+
+  private long[] nextIds(int rows) {
+    int fresh = Math.ceilDiv(NEW_ROWS * rows, ROWS);
+    long first = reserve(fresh);
+    long[] ids = new long[rows];
+    Arrays.setAll(ids, row -> row < fresh ? first + row : returning.draw(draws++));
+    return ids;
   }
 
   void load(Latencies latencies) {
-    long first = reserve(NEW_ROWS);
-    long[] ids = new long[ROWS];
-    Arrays.setAll(ids, row -> row < NEW_ROWS ? first + row : returning.draw(draws++));
-    Strings strings = speller.spellAll(ids);
+    load(nextIds(ROWS), latencies);
+  }
+
+  private void load(long[] ids, Latencies latencies) {
+    Strings strings = lab.traffic().speller().spellAll(ids);
     long start = System.nanoTime();
     Loaded loaded = dictionary.load(strings);
     latencies.addSince(start);
-    if (slowest == null || time(loaded.result()).compareTo(time(slowest)) > 0) {
-      slowest = loaded.result();
+    note(new Answer(ids, loaded));
+  }
+
+  private synchronized void note(Answer answer) {
+    LoadResult result = answer.loaded.result();
+    if (slowest == null || time(result).compareTo(time(slowest)) > 0) {
+      slowest = result;
     }
-    unchecked.add(new Answer(ids, loaded));
+    unchecked.add(answer);
   }
 
   private static Duration time(LoadResult load) {
@@ -100,11 +128,11 @@ final class SmallLoader implements AutoCloseable {
     while (!unchecked.isEmpty() && unchecked.element().loaded().result().version() < version) {
       Answer answer = unchecked.remove();
       long[] codes = answer.loaded().codes().array();
-      if (codes.length != ROWS) {
-        throw new BenchException("A load of " + ROWS + " rows got " + codes.length + " codes.");
+      if (codes.length != answer.ids().length) {
+        throw new BenchException("A load got " + codes.length + " codes.");
       }
       Ledger.Version next = lab.ledger().nextVersion(nextId, answer.loaded().result().size());
-      for (int row = 0; row < ROWS; row++) {
+      for (int row = 0; row < codes.length; row++) {
         next.record(answer.ids()[row], codes[row]);
       }
       lab.accept(answer.loaded().result().version(), next);

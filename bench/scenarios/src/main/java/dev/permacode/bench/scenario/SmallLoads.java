@@ -18,7 +18,8 @@ import tools.jackson.databind.JsonNode;
 /** Whether a large load holds up small ones. */
 @Command(
     name = "small-loads",
-    description = "Loads of 1,000 rows from a running client, alone and beside a backfill.")
+    description =
+        "Loads of 1,000 rows from a running client, alone, in bursts and beside a backfill.")
 public final class SmallLoads extends Scenario {
   @Option(
       names = "--loads",
@@ -36,6 +37,8 @@ public final class SmallLoads extends Scenario {
     try (SmallLoader loader = new SmallLoader(lab)) {
       report.add("warming up", loader.loadAndCheck(Math.ceilDiv(loads, 5)));
       Figures alone = report.add("alone", loader.loadAndCheck(loads));
+      report.add("alone, of one row", loader.loadAndCheck(loads, 1, 1));
+      report.add("in bursts of 12", loader.loadAndCheck(Math.ceilDiv(loads, 24), 1000, 12));
 
       long strings = backfill == null ? Math.round(200e6 * lab.traffic().scale()) : backfill;
       long first = loader.reserve(strings);

@@ -139,7 +139,7 @@ public final class Streams extends Scenario {
   private Figures watch(Cluster cluster, Dictionary ids, ProcessHandle target) throws IOException {
     pause(warmUp);
     long firstVersion = ids.latest().version();
-    double before = nodesCoreSeconds(cluster);
+    double before = cluster.nodesCoreSeconds();
     long start = System.nanoTime();
     if (fault != null) {
       pause(seconds / 2);
@@ -150,15 +150,8 @@ public final class Streams extends Scenario {
     pause(seconds);
     double wall = Meter.secondsSince(start);
     return new Figures()
-        .with("nodes_cores", (nodesCoreSeconds(cluster) - before) / wall)
+        .with("nodes_cores", (cluster.nodesCoreSeconds() - before) / wall)
         .with("versions_a_second", (double) (ids.latest().version() - firstVersion) / wall);
-  }
-
-  private static double nodesCoreSeconds(Cluster cluster) throws IOException {
-    return cluster.coreSeconds().entrySet().stream()
-        .filter(each -> each.getKey().startsWith("node-"))
-        .mapToDouble(each -> each.getValue())
-        .sum();
   }
 
   private int victim(Cluster cluster, Dictionary ids) throws IOException {

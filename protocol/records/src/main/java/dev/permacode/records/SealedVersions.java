@@ -17,7 +17,10 @@ public record SealedVersions(
     @Tag(4) long[] shardSizes,
     @Tag(5) long[] shardDigests) {
 
-  /** The versions up to {@code last}, with the hashes of their load ids in rising order. */
+  /**
+   * The versions up to {@code last}, with the hashes of their load ids in rising order. From format
+   * 6 on, it leaves out the ids that lead to their own versions.
+   */
   public record File(@Tag(1) long id, @Tag(2) StoredHead last, @Tag(3) int[] loadIds) {}
 
   /** Each version's size, and the hash of its load id. */

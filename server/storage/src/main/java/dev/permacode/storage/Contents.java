@@ -7,8 +7,8 @@ import dev.permacode.core.wire.ByteWriter;
  * The table of contents of a slab. Like its blocks, it has a fixed layout in the slab's pages.
  *
  * @param blockOrdinals the first ordinal in each block of strings
- * @param spans the codes of a merged slab, one span for each segment, or for the first of each
- *     group if they are paged; a staged slab has none
+ * @param spans the codes of a merged slab, one span for each segment, or for the first under each
+ *     of the root's children if they are {@link PagedSpans}; a staged slab has none
  */
 record Contents(
     int[] blockOrdinals,
@@ -32,6 +32,9 @@ record Contents(
       out.writeCount(spanGroups.spans());
       out.writeLongs(spanGroups.offsets());
     }
+    if (spanGroups.depth() > 0) {
+      out.writeCount(spanGroups.depth());
+    }
     return out.toArray();
   }
 
@@ -45,7 +48,8 @@ record Contents(
     PagedSpans.Groups groups =
         in.remaining() == 0
             ? PagedSpans.Groups.NONE
-            : new PagedSpans.Groups(in.readVarint(), in.readLongs());
+            : new PagedSpans.Groups(
+                in.readVarint(), in.readLongs(), in.remaining() == 0 ? 0 : in.readVarint());
     in.requireEnd();
     return new Contents(ordinals, offsets, lengths, spans, guide, groups);
   }

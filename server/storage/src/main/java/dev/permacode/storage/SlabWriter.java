@@ -117,18 +117,19 @@ final class SlabWriter {
   /** Enters the slab in the file only if the check, which may read it, doesn't throw. */
   Slab finish(SlabHeader.Origin origin, Spans spans, Consumer<Slab> check) {
     flushStrings();
-    boolean paged = PagedSpans.areFor(spans.count(), written);
-    PagedSpans.Groups groups =
-        paged ? PagedSpans.write(spans, length, this::write) : PagedSpans.Groups.NONE;
+    PagedSpans.Root root =
+        PagedSpans.areFor(spans.count(), written)
+            ? PagedSpans.write(spans, length, this::write)
+            : new PagedSpans.Root(spans, PagedSpans.Groups.NONE);
     long contentsOffset = length;
     write(
         new Contents(
                 blockOrdinals.build().toArray(),
                 blockOffsets.build().toArray(),
                 blockLengths.build().toArray(),
-                paged ? PagedSpans.firstsOf(spans) : spans,
+                root.firsts(),
                 guide.build(),
-                groups)
+                root.groups())
             .encode());
     SlabHeader header =
         SlabHeader.sealed(pack.spec(), shard, written, salt, length, contentsOffset, origin);

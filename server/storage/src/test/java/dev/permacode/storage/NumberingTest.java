@@ -61,7 +61,7 @@ class NumberingTest {
       Slab slab =
           new SlabWriter(pack, 0).finish(new SlabHeader.Merged(0, 0, spec.emptyHead(), 0, 0), all);
       assertThat(slab.header().length()).isLessThan(5L * all.count());
-      assertThat(slab.open().contents().spans().count()).isLessThan(all.count() / 60);
+      assertThat(slab.open().contents().spans().count()).isLessThanOrEqualTo(128);
       Segments paged = slab.open().segments();
       assertThat(List.of(paged.firstCode(), paged.lastCode()))
           .containsExactly(FIRST_CODE, all.lastCode());
@@ -111,12 +111,12 @@ class NumberingTest {
     assertThat(IntStream.range(fewestSpans, 10_000))
         .allMatch(
             spans ->
-                new PagedSpans.Groups(spans, new long[Math.ceilDiv(spans, each) + 1]).spansEach()
+                new PagedSpans.Groups(spans, new long[Math.ceilDiv(spans, each) + 1], 0).spansEach()
                     == each);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {65, 128, 4106})
+  @ValueSource(ints = {65, 128, 8202})
   void aSlabWithPagedSpansIsRepairedIndexedAndRewritten(int versions) {
     Reference reference = new Reference(1, 64, 1);
     TestReplica source = new TestReplica(reference, 1);
@@ -136,7 +136,7 @@ class NumberingTest {
     assertThat(copy.holdings.checks().verify(chain, reference.head().size()))
         .isEqualTo(reference.head().size());
     copy.assertAnswers(
-        reference.head(), 0, List.of("id-0", "id-63", "id-64", "id-128", "id-4100", "never"));
+        reference.head(), 0, List.of("id-0", "id-63", "id-64", "id-128", "id-8200", "never"));
   }
 
   @Test

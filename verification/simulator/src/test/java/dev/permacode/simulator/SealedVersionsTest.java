@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Loaded;
+import dev.permacode.core.protocol.AnchoredLoadId;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.Drive;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -59,6 +61,26 @@ class SealedVersionsTest extends ScriptedCluster {
         .filteredOn(file -> new String(file.getValue(), UTF_8).contains("load 10"))
         .singleElement()
         .satisfies(file -> assertThat(file.getKey()).contains("sealed-"));
+  }
+
+  @Test
+  void anIdThatTheLibraryChoseIsFoundWhereverItWasSealed() {
+    List<String> chosen = new ArrayList<>();
+    for (int number = 1; number <= LOADS; number++) {
+      Strings rows = Strings.of(List.of("value-" + number));
+      // One id's anchor is too late to lead to its version.
+      String id = AnchoredLoadId.of(LOADS, 1, 1);
+      boolean isOdd = number == 10;
+      chosen.add(client.call(_ -> isOdd ? ids.load(id, rows) : ids.load(rows)).result().loadId());
+    }
+    restore(scene.copyDisks());
+
+    assertThat(chosen.get(20)).startsWith("after-20-");
+    for (int number = 1; number <= LOADS; number++) {
+      String id = chosen.get(number - 1);
+      assertThat(client.<Loaded>call(_ -> ids.load(id, new Strings())).result().version())
+          .isEqualTo(number);
+    }
   }
 
   @Test

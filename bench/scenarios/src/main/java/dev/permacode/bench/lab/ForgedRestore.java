@@ -5,6 +5,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.Digests;
+import dev.permacode.core.protocol.AnchoredLoadId;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
@@ -19,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -105,7 +105,7 @@ public final class ForgedRestore {
           new VersionRecord(
               VersionRecord.Kind.LOAD,
               StoredHead.of(head),
-              new UUID(run, ~run).toString(),
+              AnchoredLoadId.of(head.version(), run, ~run),
               head.version() + 1,
               new long[] {run},
               run,

@@ -1,16 +1,23 @@
 package dev.permacode.bench.scenario;
 
+import dev.permacode.bench.BenchException;
 import dev.permacode.bench.lab.Cluster;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Report;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,9 +25,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "history",
     description =
-        "Hours, small loads, and a voter's memory and restart, with few versions and many.")
+        "Hours, small loads, a decode, and a voter's memory and restart, with few versions and many.")
 public final class History extends Scenario {
   private static final int RESTARTS = 3;
+  private static final int SCATTERED = 100_000;
 
   @Option(names = "--versions", description = "Default: 604800, a week of one a second.")
   private int versions = 604_800;
@@ -64,6 +72,7 @@ public final class History extends Scenario {
     }
     found.put(
         "hour", Figures.median(lab.timedHours(age + " hour", hours, report)).get(Figures.WALL));
+    found.put("decode", report.add(age + " decode", decodeScattered(lab)).get(Figures.WALL));
     int voter = (cluster.leader() + 1) % cluster.size();
     Figures memory =
         new Figures()
@@ -79,10 +88,31 @@ public final class History extends Scenario {
     return found;
   }
 
+  /** By a new client, which must first learn of the version that each code is in. */
+  private static Figures decodeScattered(Lab lab) throws IOException {
+    long[] ids =
+        new SplittableRandom(lab.version()).longs(SCATTERED, 0, lab.ledger().size()).toArray();
+    Codes codes = new Codes(LongStream.of(ids).map(lab.ledger()::code).toArray());
+    Strings expected = lab.traffic().speller().spellAll(ids);
+    try (Permacode client = lab.cluster().connect()) {
+      long start = System.nanoTime();
+      Strings decoded = client.dictionary(Lab.DICTIONARY).latest().decode(codes);
+      double seconds = Meter.secondsSince(start);
+      if (!IntStream.range(0, SCATTERED).allMatch(row -> decoded.equal(row, expected, row))) {
+        throw new BenchException("A code decoded to another id.");
+      }
+      return new Figures().with(Figures.WALL, seconds);
+    }
+  }
+
   /** From the start command until the status shows the killed node up, with nothing to catch up. */
   private static Figures restart(Cluster cluster, int node) throws IOException {
-    cluster.node(node).destroyForcibly();
-    cluster.awaitNodeSeenDown();
+    ProcessHandle killed = cluster.node(node);
+    killed.destroyForcibly();
+    killed.onExit().join();
+    if (cluster.size() > 1) {
+      cluster.awaitNodeSeenDown();
+    }
     long start = System.nanoTime();
     cluster.start();
     cluster.awaitHealthy();

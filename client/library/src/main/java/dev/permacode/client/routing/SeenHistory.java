@@ -81,6 +81,10 @@ public final class SeenHistory {
     return newest.get().size() - spec.emptyHead().size();
   }
 
+  public long newestVersion() {
+    return newest.get().version();
+  }
+
   /** The versions that the cluster must account for. Take them before asking it. */
   public List<Head> heads() {
     Map<String, Sighting> stored = file.map(StateFile::read).orElse(Map.of());

@@ -2,6 +2,7 @@ package dev.permacode.server.catalog;
 
 import dev.permacode.consensus.Archive;
 import dev.permacode.core.Digests;
+import dev.permacode.core.protocol.AnchoredLoadId;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
@@ -21,11 +22,18 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A dictionary's older version records, in the archive. Four bytes of each stay in memory. */
+/**
+ * A dictionary's older version records, in the archive. The hash of each one's load id stays in
+ * memory, unless that is an {@link AnchoredLoadId}.
+ */
 final class SealedRecords {
   private final DictionarySpec spec;
   private final Supplier<Archive> archive;
   private final List<SealedVersions.File> files = new ArrayList<>();
+
+  /** The numbers of the files that list any load id. A stream's seldom do. */
+  private final List<Integer> listing = new ArrayList<>();
+
   private final List<SealedVersions.Landmark> landmarks = new ArrayList<>();
   private long[] shardSizes = {};
   private long[] shardDigests = {};
@@ -110,12 +118,19 @@ final class SealedRecords {
 
   Optional<VersionRecord> find(String loadId) {
     int hash = hash(loadId);
-    return IntStream.range(0, files.size())
-        .filter(file -> Arrays.binarySearch(files.get(file).loadIds(), hash) >= 0)
-        .boxed()
+    return Stream.concat(
+            AnchoredLoadId.anchorOf(loadId).stream().boxed().flatMap(this::filesWithinReachOf),
+            listing.stream()
+                .filter(file -> Arrays.binarySearch(files.get(file).loadIds(), hash) >= 0))
         .flatMap(file -> withHash(file, hash))
         .filter(record -> record.loadId().equals(loadId))
         .findFirst();
+  }
+
+  private Stream<Integer> filesWithinReachOf(long anchor) {
+    return IntStream.range(firstFile(last -> last.version() > anchor), files.size())
+        .takeWhile(file -> headBefore(file).version() < anchor + AnchoredLoadId.REACH)
+        .boxed();
   }
 
   private Stream<VersionRecord> withHash(int file, int hash) {
@@ -143,12 +158,24 @@ final class SealedRecords {
             last.era(),
             Arrays.hashCode(hashes));
     archive.get().write(id, parts);
-    return new SealedVersions.File(
-        id, StoredHead.of(last), IntStream.of(hashes).sorted().toArray());
+    int[] listed =
+        records.stream()
+            .filter(it -> !AnchoredLoadId.leadsTo(it.loadId(), it.parent().version() + 1))
+            .mapToInt(it -> hash(it.loadId()))
+            .sorted()
+            .toArray();
+    return new SealedVersions.File(id, StoredHead.of(last), listed);
+  }
+
+  private void add(SealedVersions.File file) {
+    if (file.loadIds().length > 0) {
+      listing.add(files.size());
+    }
+    files.add(file);
   }
 
   void add(SealedVersions.File file, List<VersionRecord> records) {
-    files.add(file);
+    add(file);
     shardSizes = Arrays.copyOf(shardSizes, spec.shards());
     shardDigests = Arrays.copyOf(shardDigests, spec.shards());
     for (VersionRecord record : records) {
@@ -186,7 +213,7 @@ final class SealedRecords {
   }
 
   void restore(SealedVersions saved) {
-    files.addAll(saved.files());
+    saved.files().forEach(this::add);
     landmarks.addAll(saved.landmarks());
     shardSizes = saved.shardSizes();
     shardDigests = saved.shardDigests();

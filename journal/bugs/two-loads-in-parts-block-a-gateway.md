@@ -9,5 +9,6 @@
 - **Weighed, and not built:** a part that waits could lend its turn. But it still holds its rows, so up to twice `--calls` loads would share the memory of `--calls`.
 - **Test:** `WaitingLoadsTest.twoLoadsWhosePartsComeInTurnBothCommit`, and three in `TurnsTest`.
 - **Cost:** Overlapping loads that are spread over several gateways may wait that quarter.
-- **Open:** Parts that start further apart than that can still block each other. So can loads at two gateways that each have room for only one, and chose different ones, since gateways share nothing.
+- **Small parts** now wait for each other without a turn, if their rows fit in the room for waiting loads. Test: `WaitingLoadsTest.smallLoadsThatWaitForTheirOtherPartsHoldNoTurn`.
+- **Open:** Large parts that start further apart than that can still block each other. So can loads at two gateways that each have room for only one, and chose different ones, since gateways share nothing.
   Nothing commits, and both can be run again. `TurnsTest.twoGatewaysGiveTheirOnlyTurnsToOneLoad` is expected to fail.

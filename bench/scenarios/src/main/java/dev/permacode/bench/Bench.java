@@ -28,6 +28,7 @@ import dev.permacode.bench.scenario.Overlap;
 import dev.permacode.bench.scenario.Reads;
 import dev.permacode.bench.scenario.Rebuild;
 import dev.permacode.bench.scenario.Scale;
+import dev.permacode.bench.scenario.SingleLookups;
 import dev.permacode.bench.scenario.SmallFiles;
 import dev.permacode.bench.scenario.SmallLoads;
 import dev.permacode.bench.scenario.Spark;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
       SmallLoads.class,
       JoinedLoads.class,
       Streams.class,
+      SingleLookups.class,
       Produce.class,
       History.class,
       Reads.class,

@@ -2,6 +2,7 @@ package dev.permacode.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Turns;
@@ -116,6 +117,46 @@ final class TurnsTest {
       LockSupport.parkNanos(1_000_000);
     }
     return part;
+  }
+
+  @Test
+  void floodsOfSmallLoadsToStuckDictionariesLeaveOthersTheTurnsAndSomeRoom() {
+    Turns turns = new Turns(CallBudget.of(1 << 30, 2), 10, Duration.ZERO);
+    for (String stuck : List.of("first", "second", "third", "fourth")) {
+      assertThatThrownBy(
+              () -> {
+                for (int load = 0; load < 10_000; load++) {
+                  turns.enterToLoad().beginLoad(stuck, 100).awaitCluster(10, 100);
+                }
+              })
+          .hasMessageContaining("busy");
+    }
+
+    turns.enterToLoad().beginLoad("free", 100).awaitCluster(10, 100);
+    assertThat(turns.running()).isZero();
+  }
+
+  @Test
+  void aLoadThatWaitsForItsDictionarysShareGetsItWhenAnotherEnds() throws Exception {
+    Turns turns = new Turns(CallBudget.of(1 << 30, 2), 10, Duration.ofMinutes(10));
+    Turns.Turn ending = turns.enterToLoad().beginLoad("users", 0);
+    ending.awaitCluster(0, 7 << 20);
+    turns.enterToLoad().beginLoad("users", 0).awaitCluster(0, 4 << 20);
+    Turns.Turn third = turns.enterToLoad();
+    var waiting = new FutureTask<>(() -> third.beginLoad("users", 0));
+    Thread.startVirtualThread(waiting);
+    Cli.waitUntil(() -> turns.waiting() == 1);
+
+    ending.close();
+
+    assertThat(waiting.get()).isSameAs(third);
+  }
+
+  @Test
+  void aLargeLoadKeepsItsTurn() {
+    Turns turns = new Turns(CallBudget.of(1 << 30, 2), 10, Duration.ZERO);
+    turns.enterToLoad().beginLoad("users", 0).awaitCluster(80_000_000, 3L << 30);
+    assertThat(turns.running()).isOne();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static dev.permacode.gateway.RawFlight.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.Permacode;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
@@ -13,6 +14,7 @@ import io.grpc.Status;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,27 +115,53 @@ final class WaitingLoadsTest {
   }
 
   @Test
+  void smallLoadsThatWaitForTheirOtherPartsHoldNoTurn() throws Exception {
+    String part =
+        "{\"op\": \"load\", \"dictionary\": \"free\", \"id\": \"wide\", \"part\": %d, \"parts\": 5}";
+    try (TestGateway gateway = TestGateway.start(cli, "--timeout", 60);
+        RawFlight flight = RawFlight.connect(gateway)) {
+      List<RawFlight.Call> parts =
+          IntStream.range(0, 5)
+              .mapToObj(
+                  n ->
+                      flight
+                          .begin(List.of(command(part.formatted(n)), batch("u" + n), commit()))
+                          .end())
+              .toList();
+      parts.forEach(each -> each.grpc().request(Integer.MAX_VALUE));
+
+      assertThat(parts).allSatisfy(each -> assertThat(each.read().isOk()).isTrue());
+    }
+  }
+
+  @Test
   void anotherDictionarysLoadsGoOnOverJson(@TempDir Path folder) throws Exception {
     String load =
         "{\"dictionary\": \"%s\", \"values\": " + IntStream.range(0, 300).boxed().toList() + "}";
+    List<String> stuck = List.of("first", "first", "first", "second", "third");
+    List<HeldCall> calls = new ArrayList<>();
     try (TestCluster own = TestCluster.of(3)) {
       Cli cli = own.cli(folder);
-      cli.run("create", "stuck", "--shards", 3, "--replicas", 1).succeeded();
+      for (String name : Set.copyOf(stuck)) {
+        cli.run("create", name, "--shards", 3, "--replicas", 1).succeeded();
+      }
       cli.run("create", "free", "--shards", 1).succeeded();
       own.signal("KILL", 2);
-      try (TestGateway gateway = TestGateway.start(cli, "--timeout", 600);
-          HeldCall first = HeldCall.begin(gateway, "load");
-          HeldCall second = HeldCall.begin(gateway, "load");
-          HeldCall third = HeldCall.begin(gateway, "load")) {
-        for (HeldCall call : List.of(first, second, third)) {
-          call.curl().feed(load.formatted("stuck"));
+      try (TestGateway gateway = TestGateway.start(cli, "--timeout", 600)) {
+        for (String name : stuck) {
+          calls.add(HeldCall.begin(gateway, "load"));
+          calls.getLast().curl().feed(load.formatted(name));
         }
-        gateway.awaitMetric("permacode_gateway_calls_waiting{port=\"http\"} 1.0");
+        try (Permacode client = Permacode.connect(own.address())) {
+          Cli.waitUntil(() -> client.status().loads().size() == stuck.size());
+        }
 
         assertThat(gateway.curl("load", load.formatted("free").getBytes(UTF_8)).out())
             .endsWith("200");
-        assertThat(first.curl().process().isAlive() || second.curl().process().isAlive()).isTrue();
+        assertThat(calls).allMatch(call -> call.curl().process().isAlive());
         own.start().succeeded();
+      } finally {
+        calls.forEach(HeldCall::close);
       }
     }
   }

@@ -28,7 +28,6 @@ import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
 import dev.permacode.gateway.service.Turns;
-import dev.permacode.web.RequestGate;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -69,7 +68,7 @@ public final class BulkCalls {
           case "load" -> {
             role.require(Role.LOAD);
             end.awaitTurn(() -> awaitTurnToLoad(Request.Load.bulk(fields), turn));
-            yield () -> load(fields.whole(Request.Load::bulk), streams, caller);
+            yield () -> load(fields.whole(Request.Load::bulk), streams, caller, turn);
           }
           case "get_or_assign" -> {
             role.require(Role.LOAD);
@@ -102,7 +101,8 @@ public final class BulkCalls {
         : turn.beginPart(new Turns.Parts(request.dictionary(), options.id(), options.parts()));
   }
 
-  private void load(Request.Load request, Streams streams, Optional<Identity> caller) {
+  private void load(
+      Request.Load request, Streams streams, Optional<Identity> caller, Turns.Turn turn) {
     try (Load load =
         dictionaries.named(request.dictionary()).onBehalfOf(caller).begin(request.options())) {
       ValueRows rows = new ValueRows(scheduler, lanes);
@@ -115,6 +115,7 @@ public final class BulkCalls {
         throw failure;
       }
       streams.checkCommitAsked();
+      turn.awaitCluster(rows.count(), rows.bytes());
       LoadResult result = load.commit();
       answerCommitted(
           () -> {
@@ -128,7 +129,7 @@ public final class BulkCalls {
   }
 
   private void getOrAssign(
-      Request.Assign request, Streams streams, Optional<Identity> caller, RequestGate.Pass turn) {
+      Request.Assign request, Streams streams, Optional<Identity> caller, Turns.Turn turn) {
     Strings values = readFew(column(streams, BulkCalls::refuseCodes));
     streams.checkCommitAsked();
     Assigned assigned = assigners.getOrAssign(caller, request, values, turn);

@@ -33,6 +33,8 @@ final class ValueRows {
   private final List<Lane> lanes = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
 
+  private long bytes;
+
   ValueRows(Scheduler scheduler, int laneCount) {
     this.scheduler = scheduler;
     this.laneCount = laneCount;
@@ -60,8 +62,8 @@ final class ValueRows {
     if (!column.readValues(lane.cells)) {
       return null;
     }
-    long index = runs.isEmpty() ? 0 : runs.getLast().firstIndex + runs.getLast().rows;
-    runs.add(new Run(lane.stream, index, lane.cells.count()));
+    bytes += lane.cells.totalBytes();
+    runs.add(new Run(lane.stream, count(), lane.cells.count()));
     return () -> {
       lane.stream.add(lane.cells);
       return lane;
@@ -85,6 +87,14 @@ final class ValueRows {
     if (miss.isPresent()) {
       throw snapshot.missing(Rules.place(miss.getAsLong()), Rules.MISSING_ADVICE);
     }
+  }
+
+  long count() {
+    return runs.isEmpty() ? 0 : runs.getLast().firstIndex + runs.getLast().rows;
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   long invalid() {

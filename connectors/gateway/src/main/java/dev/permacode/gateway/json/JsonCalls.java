@@ -80,14 +80,16 @@ public final class JsonCalls {
     return fields.requiredArray("values", array -> JsonRows.values(array, fields.binary()));
   }
 
-  private static void awaitTurnToLoad(Fields fields, WebRequest call) {
-    ((Turns.Turn) call.pass()).beginLoad(fields.requiredText("dictionary"), call.body().length);
+  private static Turns.Turn awaitTurnToLoad(Fields fields, WebRequest call) {
+    return ((Turns.Turn) call.pass())
+        .beginLoad(fields.requiredText("dictionary"), call.body().length);
   }
 
   private WebResponse load(Fields fields, WebRequest call) {
-    awaitTurnToLoad(fields, call);
+    Turns.Turn turn = awaitTurnToLoad(fields, call);
     Strings values = values(fields);
     Request.Load request = fields.whole(Request.Load::of);
+    turn.awaitCluster(values.count(), call.body().length);
     Loaded loaded =
         dictionaries
             .named(request.dictionary())
@@ -99,10 +101,10 @@ public final class JsonCalls {
   }
 
   private WebResponse getOrAssign(Fields fields, WebRequest call) {
-    awaitTurnToLoad(fields, call);
+    Turns.Turn turn = awaitTurnToLoad(fields, call);
     Strings values = values(fields);
     Request.Assign request = fields.whole(Request.Assign::of);
-    Assigned assigned = assigners.getOrAssign(call.caller(), request, values, call.pass());
+    Assigned assigned = assigners.getOrAssign(call.caller(), request, values, turn);
     return line(
         dictionaries.report(request, assigned), answer -> JsonRows.write(assigned.codes(), answer));
   }

@@ -4,7 +4,6 @@ import dev.permacode.client.Assigned;
 import dev.permacode.client.Assigner;
 import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.web.RequestGate;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * agree.
  */
 public final class Assigners {
-  /** Its offset and its code, in each of a few copies. */
-  private static final int BYTES_PER_ROW = 48;
-
   private record Key(Optional<Identity> caller, Request.Assign request) {}
 
   private record InUse(Assigner assigner, int calls) {
@@ -34,15 +30,14 @@ public final class Assigners {
     this.dictionaries = dictionaries;
   }
 
-  /** Gives the call's turn up if there is room for its rows, or few calls could wait together. */
   public Assigned getOrAssign(
-      Optional<Identity> caller, Request.Assign request, Strings values, RequestGate.Pass turn) {
+      Optional<Identity> caller, Request.Assign request, Strings values, Turns.Turn turn) {
     Assigner fresh =
         dictionaries
             .named(request.dictionary())
             .onBehalfOf(caller)
             .newAssigner(request.reading(), request.onInvalid());
-    turn.tradeForRoom(4 * values.totalBytes() + BYTES_PER_ROW * values.count());
+    turn.awaitCluster(values.count(), values.totalBytes());
     Key key = new Key(caller, request);
     InUse shared = inUse.merge(key, new InUse(fresh, 1), (old, _) -> old.plus(1));
     try {

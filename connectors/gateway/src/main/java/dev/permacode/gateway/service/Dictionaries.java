@@ -6,13 +6,18 @@ import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The cluster's dictionaries, kept open because they cache where their shards are. */
 public final class Dictionaries {
+  private record Wanted(String dictionary, Optional<Long> version) {}
+
   private final Permacode cluster;
+  private final SharedQuestions<Wanted, Snapshot> versions;
   private final Map<String, Dictionary> opened = new ConcurrentHashMap<>();
 
   /** The last version of each that was read as another kind, which knows its spellings. */
@@ -20,6 +25,7 @@ public final class Dictionaries {
 
   public Dictionaries(Permacode cluster) {
     this.cluster = cluster;
+    this.versions = new SharedQuestions<>(cluster.context().scheduler());
   }
 
   /** It follows the name. */
@@ -33,11 +39,25 @@ public final class Dictionaries {
     return dictionary;
   }
 
+  /** Each call goes by who has the name now. Its mark is what ties it to earlier calls. */
   public Snapshot at(Request.Pin pin) {
-    Dictionary known = named(pin.dictionary());
+    Snapshot snapshot = versions.ask(new Wanted(pin.dictionary(), pin.version()), () -> fetch(pin));
+    pin.mark().ifPresent(given -> snapshot.checkMark(given, "the request"));
+    return snapshot;
+  }
 
-    // Each call opens the name, as a command does. Its mark is what ties it to earlier calls.
-    return pin.in(pin.version().isEmpty() ? known : known.fixedAnew());
+  /** The catalog checks the name as it tells of a version, so one question nearly always does. */
+  private Snapshot fetch(Request.Pin pin) {
+    Dictionary known = named(pin.dictionary());
+    if (pin.version().isEmpty()) {
+      return known.latest();
+    }
+    try {
+      return known.fixed().at(pin.version().get());
+    } catch (PermacodeException mayHaveLostTheName) {
+      mayHaveLostTheName.rethrowUnless(PermacodeException.Kind.NOT_FOUND);
+      return known.fixedAnew().at(pin.version().get());
+    }
   }
 
   /** An encode stores nothing in the cluster, since its caller may have no right to. */

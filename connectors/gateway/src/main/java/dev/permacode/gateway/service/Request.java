@@ -1,10 +1,8 @@
 package dev.permacode.gateway.service;
 
 import dev.permacode.client.Assigner.OnInvalid;
-import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Mark;
-import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
@@ -73,12 +71,6 @@ public final class Request {
           fields.requiredText("dictionary"),
           fields.number("version"),
           fields.text(Mark.KEY).map(Mark::parse));
-    }
-
-    Snapshot in(Dictionary opened) {
-      Snapshot snapshot = version.map(opened::at).orElseGet(opened::latest);
-      mark.ifPresent(given -> snapshot.checkMark(given, "the request"));
-      return snapshot;
     }
   }
 

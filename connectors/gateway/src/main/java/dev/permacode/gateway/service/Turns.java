@@ -9,6 +9,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.web.RequestGate;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,13 @@ import org.jspecify.annotations.Nullable;
  * Lets a few calls run at once, in the order of their coming. A call counts until its answer has
  * left: by its turn, or by its share of the room for unread answers.
  *
- * <p>A load may wait long for the cluster, and an answer for its reader. While those have every
- * turn, there is one spare. It goes to no load if loads may be what is stuck, and a silent caller
- * can't keep it from others. A second spare is for a load of another dictionary than theirs.
+ * <p>A load may wait long for the cluster, so one whose rows fit in that room waits there, and
+ * gives its turn up. A dictionary's further loads get no turn while its waiting ones have more room
+ * than is free, so one that is stuck takes neither the others' turns nor their room.
+ *
+ * <p>Large loads keep their turns, and so do answers that don't fit. While those have every turn,
+ * there is one spare. It goes to no load if loads may be what is stuck, and a silent caller can't
+ * keep it from others. A second spare is for a load of another dictionary than theirs.
  *
  * <p>The parts of a load wait for each other in their turns. So its first part gets none while
  * loads that are still gathering theirs would leave too few for the rest.
@@ -35,6 +40,14 @@ import org.jspecify.annotations.Nullable;
 public final class Turns implements RequestGate {
   /** What an unread answer holds beside its bytes, such as a thread. */
   private static final int BYTES_PER_ANSWER = 64 << 10;
+
+  /** A load's buffers and its messages' headers, whatever its rows. */
+  private static final int BYTES_PER_LOAD = 64 << 10;
+
+  /** A row's offset, hash and code, in each of a few copies, with its share of a piece. */
+  private static final int BYTES_PER_ROW = 64;
+
+  private static final int COPIES_OF_A_VALUE = 4;
 
   private enum Step {
     READING,
@@ -49,7 +62,12 @@ public final class Turns implements RequestGate {
   private final int mostWaiting;
   private final Duration patience;
   private final Duration grace;
+  private final int allRoom;
   private final Semaphore roomForAnswers;
+
+  /** By dictionary, the room that its loads have while they wait for the cluster. */
+  private final Map<String, Integer> roomOfLoads = new HashMap<>();
+
   private final NavigableSet<Turn> queue = new TreeSet<>(Comparator.comparingLong(it -> it.number));
   private final Set<Turn> holders = new HashSet<>();
   private @Nullable Turn spare;
@@ -62,6 +80,7 @@ public final class Turns implements RequestGate {
     this.mostWaiting = mostWaiting;
     this.patience = patience;
     this.grace = patience.dividedBy(4);
+    this.allRoom = budget.unreadBytes();
     this.roomForAnswers = new Semaphore(budget.unreadBytes());
   }
 
@@ -118,7 +137,16 @@ public final class Turns implements RequestGate {
   }
 
   private Stream<Turn> callable() {
-    return queue.stream().filter(it -> it.parts == null || mayBegin(it.parts));
+    return queue.stream()
+        .filter(
+            it ->
+                it.parts == null
+                    ? it.dictionary.filter(this::hasItsShare).isEmpty()
+                    : mayBegin(it.parts));
+  }
+
+  private boolean hasItsShare(String dictionary) {
+    return roomOfLoads.getOrDefault(dictionary, 0) > roomForAnswers.availablePermits();
   }
 
   private boolean mayBegin(Parts load) {
@@ -180,6 +208,7 @@ public final class Turns implements RequestGate {
     private Step step;
     private Optional<String> dictionary = Optional.empty();
     private int roomBytes;
+    private boolean waitsForCluster;
     private @Nullable Parts parts;
 
     /** Its arrival, or for a load the reading of its request. */
@@ -242,15 +271,21 @@ public final class Turns implements RequestGate {
 
     private Turn begin(String name, int bytesRead, @Nullable Parts load) {
       synchronized (Turns.this) {
+        boolean mustWait = load == null && hasItsShare(name);
         boolean isOutOfTurn =
-            (equals(spare) && step == Step.READING)
+            mustWait
+                || (equals(spare) && step == Step.READING)
                 || (equals(spareForLoad) && dictionariesLoading().contains(name))
                 || (load != null && !mayBegin(load));
         step = Step.LOADING;
         dictionary = Optional.of(name);
         parts = load;
         knownSinceNanos = System.nanoTime();
-        if (isOutOfTurn && roomForAnswers.tryAcquire(bytesRead)) {
+        if (mustWait && bytesRead > Math.max(0, roomForAnswers.availablePermits() - allRoom / 4)) {
+          // Its body would take the room that other dictionaries' loads are to wait in.
+          close();
+          called.release();
+        } else if (isOutOfTurn && roomForAnswers.tryAcquire(bytesRead)) {
           roomBytes = bytesRead;
           holders.remove(this);
           giveSpareBack();
@@ -261,6 +296,18 @@ public final class Turns implements RequestGate {
         deal();
       }
       return await();
+    }
+
+    /** The load has read all of its rows. It gives its turn up if there is room for them. */
+    public void awaitCluster(long rows, long bytes) {
+      long weight = BYTES_PER_LOAD + BYTES_PER_ROW * rows + COPIES_OF_A_VALUE * bytes;
+      synchronized (Turns.this) {
+        if (weight <= roomForAnswers.availablePermits() / 2 && takeRoom((int) weight)) {
+          waitsForCluster = true;
+          roomOfLoads.merge(dictionary.orElseThrow(), roomBytes, Integer::sum);
+          deal();
+        }
+      }
     }
 
     public void beginAnswer() {
@@ -290,23 +337,39 @@ public final class Turns implements RequestGate {
 
     @Override
     public boolean tradeForRoom(int answerBytes) {
-      int bytes = answerBytes + BYTES_PER_ANSWER;
+      synchronized (Turns.this) {
+        boolean fits = takeRoom(answerBytes + BYTES_PER_ANSWER);
+        deal();
+        return fits;
+      }
+    }
+
+    private boolean takeRoom(int bytes) {
       if (!roomForAnswers.tryAcquire(bytes)) {
         return false;
       }
-      close();
+      giveAllBack();
       roomBytes = bytes;
       return true;
     }
 
-    @Override
-    public void close() {
+    private void giveAllBack() {
+      if (waitsForCluster) {
+        roomOfLoads.computeIfPresent(
+            dictionary.orElseThrow(), (_, all) -> all == roomBytes ? null : all - roomBytes);
+      }
+      waitsForCluster = false;
       roomForAnswers.release(roomBytes);
       roomBytes = 0;
+      queue.remove(this);
+      holders.remove(this);
+      giveSpareBack();
+    }
+
+    @Override
+    public void close() {
       synchronized (Turns.this) {
-        queue.remove(this);
-        holders.remove(this);
-        giveSpareBack();
+        giveAllBack();
         deal();
       }
     }

@@ -39,3 +39,23 @@ So lookups read the last load's own version, and only calls that are known there
 - Rows go only to a node that has just answered. Otherwise every call during an outage would end as `OUTCOME_UNKNOWN`, since a client can't tell a refused connection from a lost answer.
 - The joiner's load runs under its caller's timeout, rounded down to a power of two. With one fixed timeout, an impatient caller would never hear why loads wait.
 - A copy of a request that the network itself made can commit after its original was refused. TCP makes none, so nothing guards against it, and the simulator excuses such callers.
+
+## Years of versions
+
+Four versions a second are 126 million a year. Two things grew with them on the heap.
+
+| What grew | A year | Now |
+|---|---|---|
+| The first span of each group of 64, for each slab, in two copies: a byte for each segment | 32 GB at 256 shards on three nodes | The groups are the leaves of a tree in the slab's pages. Its root has at most 128 children, so a slab keeps at most 8 KB. |
+| A hash of each load id, in the catalog and in every snapshot. Each `Begin` also searched every sealed file's list. | 500 MB, and 157,000 searches a load | An id that the library chooses names a version just before its own, and is looked for in the next 1,024. Only other ids are listed. |
+
+Leaving a stream's ids out of the index altogether was the first idea, since nobody reruns them. But a joiner that is paused past a seal asks for its own load by its id, and would have been told for certain that it had not committed.
+
+Still growing: about 100 bytes for each sealed file, which has some 800 of a stream's versions; 4 bytes for each id that a user chose; and the records on disk, which are not thinned.
+
+## Upkeep after each commit
+
+At 4,096 shards a quarter of the nodes' samples walked every slab after each commit: to sweep (11%), to choose a merge (7%), and to see whether each chain was sound and checked (8%).
+
+- A fixed limit of once a second would have slowed the clean-up of small dictionaries for no gain. `Thrift` lets each of the first two rest a hundred times as long as it took, up to a second. They fell to 3.2% and 3.5%.
+- A chain that grows by a link now keeps what was known of its other links.

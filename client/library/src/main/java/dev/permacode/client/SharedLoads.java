@@ -256,19 +256,21 @@ final class SharedLoads {
   }
 
   private List<AssignCall> withoutTheSuspect(List<AssignCall> calls, Snapshot base) {
+    Screen screen = base.newScreen();
     List<AssignCall> admitted = new ArrayList<>();
     List<AssignCall> suspect = new ArrayList<>();
     for (AssignCall call : calls) {
-      boolean mayJoin = call.mayUse(base) && (calls.size() == 1 || isSurelyAdmitted(call, base));
+      boolean mayJoin =
+          call.mayUse(base) && (calls.size() == 1 || isSurelyAdmitted(call, base, screen));
       (mayJoin ? admitted : suspect).add(call);
     }
     alone.accept(suspect);
     return admitted;
   }
 
-  private static boolean isSurelyAdmitted(AssignCall call, Snapshot base) {
+  private static boolean isSurelyAdmitted(AssignCall call, Snapshot base, Screen screen) {
     try {
-      return base.surelyAdmits(call.rowsUnder(base).cells());
+      return screen.surelyAdmits(call.rowsUnder(base).cells());
     } catch (PermacodeException unreadable) {
       unreadable.rethrowUnless(Kind.INVALID);
       return false;

@@ -40,7 +40,6 @@ import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
 public final class Snapshot {
@@ -165,21 +164,8 @@ public final class Snapshot {
     return new Intake(reader, state, own, judged);
   }
 
-  /**
-   * Whether a load of just these cells would be let in, however many of them are new. The rule's
-   * limit on new strings is left out, since no other rows can help them to meet that.
-   */
-  boolean surelyAdmits(Strings cells) {
-    Intake intake = newIntake(true);
-    intake.open(Origin.UNNAMED).read(cells);
-    RowTally tally = intake.tally();
-    Rule rule = state.rule().withMaxNew(Rule.NO_LIMIT);
-    return !Ruling.isFlood(cells.count(), count())
-        && Stream.of(0, cells.count())
-            .map(
-                added ->
-                    new Ruling(shardMap.spec.name(), rule, state.spellingsToJudge(), tally, added))
-            .allMatch(ruling -> ruling.onLoad().isEmpty());
+  Screen newScreen() {
+    return new Screen(this, shardMap.spec.name(), state);
   }
 
   /** Like {@link #find}, for the strings that {@link #values} gave. */

@@ -37,8 +37,12 @@ public final class Chain {
 
   /** The same links, at a version that added nothing to the shard. A broken seal stays broken. */
   Chain through(Head later) {
-    return new Chain(
-        links, later, seal - Link.sealOf(digest(), through) + Link.sealOf(digest(), later));
+    Chain next =
+        new Chain(
+            links, later, seal - Link.sealOf(digest(), through) + Link.sealOf(digest(), later));
+    next.soundAtMarkings = soundAtMarkings;
+    next.checkedAtMarkings = checkedAtMarkings;
+    return next;
   }
 
   public Head through() {
@@ -60,10 +64,14 @@ public final class Chain {
   /** How many links come before the first that is damaged, or has changed in memory. */
   int soundLinks() {
     int sound = 0;
-    while (sound < links.size() && !links.get(sound).slab().isDamaged() && isInPlace(sound)) {
+    while (sound < links.size() && isSound(sound)) {
       sound++;
     }
     return sound;
+  }
+
+  private boolean isSound(int index) {
+    return !links.get(index).slab().isDamaged() && isInPlace(index);
   }
 
   private boolean isInPlace(int index) {
@@ -112,7 +120,14 @@ public final class Chain {
   Chain with(Link link) {
     List<Link> longer = new ArrayList<>(links);
     longer.add(link);
-    return new Chain(longer, link.last());
+    Chain next = new Chain(longer, link.last());
+    // Otherwise every commit would have every slab of every shard looked at again.
+    // These are read before the new link is, so a marking of its slab comes after them.
+    long sound = soundAtMarkings;
+    long checked = checkedAtMarkings;
+    next.soundAtMarkings = next.isSound(links.size()) ? sound : -1;
+    next.checkedAtMarkings = link.slab().isChecked() ? checked : -1;
+    return next;
   }
 
   /** The only link that may hold the code. */

@@ -151,8 +151,8 @@ public final class ShardHolding {
 
   /** Extends the chain with spares as far as they reach. */
   public synchronized void linkSpares() {
-    while (true) {
-      long digest = chain().digest();
+    for (Chain current = chain(); !spares.isEmpty(); current = chain()) {
+      long digest = current.digest();
       Optional<Link> next =
           soundSpares()
               .filter(spare -> spare.parentDigest() == digest)

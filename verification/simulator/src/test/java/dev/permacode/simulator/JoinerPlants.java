@@ -10,7 +10,7 @@ final class JoinerPlants {
           new Plant(
               "joined calls are judged together",
               "test GetOrAssignTest othersRowsDiluteNoCallsInvalidOnes",
-              new Edit("client.SharedLoads", "isSurelyAdmitted(call, base)", "true")),
+              new Edit("client.SharedLoads", "isSurelyAdmitted(call, base, screen)", "true")),
           new Plant(
               "one call's refusal is given to all that it was joined with",
               "test GetOrAssignTest ofTwoCallsWithRivalSpellingsTheFirstIsLetIn",

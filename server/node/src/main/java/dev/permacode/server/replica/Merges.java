@@ -8,6 +8,7 @@ import dev.permacode.storage.MergePolicy;
 import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -51,7 +52,7 @@ final class Merges {
   void start() {
     countSlabs();
     lanes.stream()
-        .filter(lane -> lane.isOpen() || !lane.chore.trouble().isEmpty())
+        .filter(lane -> (lane.isOpen() && lane.choices.isDue()) || !lane.chore.trouble().isEmpty())
         .forEach(lane -> lane.chore.start());
   }
 
@@ -90,6 +91,7 @@ final class Merges {
   private final class Lane {
     final long maxBytes;
     final Chore chore = new Chore(scheduler, AFTER_FAILURE, this::run);
+    final Thrift choices = new Thrift(scheduler);
     volatile long runningBytes;
     private final Rounds<Replica> rounds = replicas.newRounds();
     private boolean hasMerged;
@@ -112,16 +114,14 @@ final class Merges {
       } while (hasMerged);
     }
 
+    private Optional<Compaction> claim(Replica replica) {
+      return replica.shards.holdings.claimMerge(
+          policy.withRoomFor(roomForFiles), maxBytes, replicas.needsRoom(), needsHeap);
+    }
+
     private void mergeOnce(Replica replica) {
       Compaction merge =
-          isOpen() && !replica.provisional
-              ? replica
-                  .shards
-                  .holdings
-                  .claimMerge(
-                      policy.withRoomFor(roomForFiles), maxBytes, replicas.needsRoom(), needsHeap)
-                  .orElse(null)
-              : null;
+          isOpen() && !replica.provisional ? choices.call(() -> claim(replica)).orElse(null) : null;
       if (merge != null) {
         runningBytes = merge.bytes();
         try {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,17 +117,17 @@ final class WaitingLoadsTest {
 
   @Test
   void smallLoadsThatWaitForTheirOtherPartsHoldNoTurn() throws Exception {
-    String part =
-        "{\"op\": \"load\", \"dictionary\": \"free\", \"id\": \"wide\", \"part\": %d, \"parts\": 5}";
+    IntFunction<byte[]> part =
+        number ->
+            command(
+                """
+                {"op": "load", "dictionary": "free", "id": "wide", "part": %d, "parts": 5}"""
+                    .formatted(number));
     try (TestGateway gateway = TestGateway.start(cli, "--timeout", 60);
         RawFlight flight = RawFlight.connect(gateway)) {
       List<RawFlight.Call> parts =
           IntStream.range(0, 5)
-              .mapToObj(
-                  n ->
-                      flight
-                          .begin(List.of(command(part.formatted(n)), batch("u" + n), commit()))
-                          .end())
+              .mapToObj(n -> flight.begin(List.of(part.apply(n), batch("u" + n), commit())).end())
               .toList();
       parts.forEach(each -> each.grpc().request(Integer.MAX_VALUE));
 

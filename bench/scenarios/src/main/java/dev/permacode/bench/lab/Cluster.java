@@ -33,7 +33,13 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A local cluster, driven only through the product's command line. */
 public record Cluster(
-    Path launcher, Path folder, int size, @Nullable String nodeMemory, boolean tls) {
+    Path launcher,
+    Path folder,
+    int size,
+    int basePort,
+    @Nullable String nodeMemory,
+    boolean tls,
+    @Nullable FarWitness witness) {
   // Below the ports that Linux gives to outgoing connections.
   private static final int FIRST_PORT = 10_000;
   private static final int LAST_PORT = 32_000;
@@ -53,13 +59,17 @@ public record Cluster(
     List<String> command = clusterCommand("start");
     command.addAll(List.of("--nodes", Integer.toString(size)));
     if (!Files.exists(folder.resolve("address"))) {
-      command.addAll(List.of("--base-port", Integer.toString(freePorts(size))));
+      command.addAll(List.of("--base-port", Integer.toString(basePort)));
     }
     if (nodeMemory != null) {
       command.addAll(List.of("--node-memory", nodeMemory));
     }
     if (tls) {
       command.add("--tls");
+    }
+    if (witness != null) {
+      command.addAll(0, witness.environment());
+      command.add("--witness=" + FarWitness.LOCATION);
     }
     return command;
   }
@@ -298,7 +308,11 @@ public record Cluster(
   }
 
   public Cluster withNodeMemory(String memory) {
-    return new Cluster(launcher, folder, size, memory, tls);
+    return new Cluster(launcher, folder, size, basePort, memory, tls, witness);
+  }
+
+  Cluster withWitness(FarWitness far) {
+    return new Cluster(launcher, folder, size, basePort, nodeMemory, tls, far);
   }
 
   /** Everything in the nodes' folders, the catalog included. */

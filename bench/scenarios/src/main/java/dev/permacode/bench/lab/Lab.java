@@ -60,21 +60,35 @@ public final class Lab implements Closeable {
     keep = options.keep || isBuilt();
     traffic = options.trafficFor(state);
     Path launcher = options.launcher.toAbsolutePath();
-    cluster =
+    int basePort =
+        options.basePort != null
+            ? options.basePort
+            : Cluster.freePorts(state.nodes() + FarWitness.PORTS);
+    Cluster plain =
         new Cluster(
             Files.isDirectory(launcher) ? launcher.resolve("bin/permacode") : launcher,
             folder.resolve("cluster"),
             state.nodes(),
+            basePort,
             options.nodeMemory,
-            options.tls);
-    if (!cluster.runningNodes().isEmpty()) {
+            options.tls,
+            null);
+    if (!plain.runningNodes().isEmpty()) {
       throw new BenchException(
           "Nodes still run in %s. Wait for that benchmark, or stop them with `permacode cluster stop`."
-              .formatted(cluster.folder()));
+              .formatted(plain.folder()));
     }
     if (!isBuilt()) {
       FileUtils.cleanDirectory(folder.toFile());
     }
+    cluster =
+        options.witnessDelay == null
+            ? plain
+            : plain.withWitness(
+                new FarWitness(
+                    folder.resolve("witness"),
+                    basePort + state.nodes(),
+                    Duration.ofMillis(options.witnessDelay)));
     save(state);
     ledger = new Ledger(folder.resolve("ledger"), state.size());
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeOnInterrupt));
@@ -444,7 +458,9 @@ public final class Lab implements Closeable {
       return;
     }
     stopped = true;
-    cluster.stop();
+    try (var _ = cluster.witness()) {
+      cluster.stop();
+    }
     if (keep) {
       clearScratch();
     } else {

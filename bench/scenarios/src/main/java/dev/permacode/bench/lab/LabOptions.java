@@ -59,6 +59,15 @@ public final class LabOptions {
   @Option(names = "--tls", description = "For cluster start. Run 'permacode warm-up --tls' first.")
   boolean tls;
 
+  @Option(names = "--base-port", description = "For cluster start. Default: any that is free.")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--witness-delay",
+      paramLabel = "<ms>",
+      description = "Keep the witness in MinIO, and delay each request to it by so much.")
+  @Nullable Integer witnessDelay;
+
   @Option(names = "--build-memory", paramLabel = "<size>", description = "First load's --memory.")
   @Nullable String buildMemory;
 

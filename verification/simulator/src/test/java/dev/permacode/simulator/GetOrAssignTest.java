@@ -135,7 +135,7 @@ class GetOrAssignTest extends ScriptedCluster {
   void ofTwoCallsWithRivalSpellingsTheFirstIsLetIn() {
     String id = "3f2b8c1e-9d4a-4c7b-8e5f-0a1b2c3d4e5f";
     var answers = afterWaitingTogether(List.of(List.of(id), List.of(id.toUpperCase(Locale.ROOT))));
-    assertThat(answers.get(0).resultNow().codes().get(0)).isEqualTo(1);
+    assertThat(answers.get(0)).isCompletedWithValueMatching(it -> it.codes().get(0) == 1);
     assertThat(refusal(answers.get(1), Kind.INVALID)).contains("index 0", "two codes");
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,13 @@ public final class JoinedCalls {
   public static final class Call {
     private final SimProcess caller;
     private final List<String> values;
+
+    /** Its caller, and the joiners that a request with its rows has reached. */
+    private final Set<SimProcess> holders = new HashSet<>();
+
+    /** A joiner can't take back a copy of a request that the network made, and TCP makes none. */
+    private final Set<SimProcess> holdersOfAnEcho = new HashSet<>();
+
     private final Set<SimProcess> loaders = new HashSet<>();
     private boolean isRefused;
     private boolean joined;
@@ -32,6 +40,11 @@ public final class JoinedCalls {
     private Call(SimProcess caller, List<@Nullable String> rows) {
       this.caller = caller;
       this.values = rows.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
+      holders.add(caller);
+    }
+
+    private boolean mayBeLoadedBy(SimProcess writer) {
+      return (isRefused ? holdersOfAnEcho : holders).contains(writer);
     }
 
     public boolean wasJoined() {
@@ -49,19 +62,13 @@ public final class JoinedCalls {
 
   private record Run(SimProcess writer, Set<String> offered) {}
 
-  /** By process, the callers whose calls it may load: itself, or those that have sent it some. */
-  private final Map<SimProcess, Set<SimProcess>> callersOf = new HashMap<>();
-
+  private final Set<SimProcess> writers = new HashSet<>();
   private final Set<Long> requests = new HashSet<>();
-
-  /** A joiner can't take back a copy of a request that the network made, and TCP makes none. */
-  private final Set<SimProcess> echoed = new HashSet<>();
-
   private final List<Call> calls = new ArrayList<>();
   private final Map<Long, Run> runs = new HashMap<>();
 
   public Call give(SimProcess caller, List<@Nullable String> rows) {
-    callersOf.computeIfAbsent(caller, _ -> new HashSet<>()).add(caller);
+    writers.add(caller);
     calls.add(new Call(caller, rows));
     return calls.getLast();
   }
@@ -72,22 +79,33 @@ public final class JoinedCalls {
   }
 
   void note(SimProcess from, SimProcess joiner, NodeRequest.Assign request) {
-    callersOf.computeIfAbsent(joiner, _ -> new HashSet<>()).add(from);
-    if (!requests.add(request.id())) {
-      echoed.add(from);
+    writers.add(joiner);
+    boolean isEcho = !requests.add(request.id());
+    List<List<String>> sent = request.calls().stream().map(it -> valuesOf(it.cells())).toList();
+    for (Call call : calls) {
+      if (call.caller.equals(from) && sent.contains(call.values)) {
+        call.holders.add(joiner);
+        if (isEcho) {
+          call.holdersOfAnEcho.add(joiner);
+        }
+      }
     }
   }
 
   void note(SimProcess from, NodeRequest.Offer offer) {
-    if (callersOf.containsKey(from)) {
+    if (writers.contains(from)) {
       Run run = runs.computeIfAbsent(offer.run(), _ -> new Run(from, new HashSet<>()));
       for (NodeRequest.Piece piece : offer.pieces()) {
-        Strings strings = PackedBlock.unpack(piece.strings());
-        for (int row = 0; row < strings.count(); row++) {
-          run.offered.add(Objects.requireNonNull(strings.text(row)));
-        }
+        run.offered.addAll(valuesOf(PackedBlock.unpack(piece.strings())));
       }
     }
+  }
+
+  private static List<String> valuesOf(Strings cells) {
+    return IntStream.range(0, cells.count())
+        .filter(row -> !cells.isNull(row))
+        .mapToObj(row -> Objects.requireNonNull(cells.text(row)))
+        .toList();
   }
 
   Optional<Ledger.Input> inputOf(long id, String loadId) {
@@ -95,11 +113,9 @@ public final class JoinedCalls {
   }
 
   private Ledger.Input inputOf(Run run, String loadId) {
-    Set<SimProcess> callers = callersOf.getOrDefault(run.writer, Set.of());
     List<Call> joined =
         calls.stream()
-            .filter(call -> !call.isRefused || echoed.contains(call.caller))
-            .filter(call -> callers.contains(call.caller) && run.offered.containsAll(call.values))
+            .filter(call -> call.mayBeLoadedBy(run.writer) && run.offered.containsAll(call.values))
             .filter(call -> !call.values.isEmpty())
             .toList();
     List<@Nullable String> rows = new ArrayList<>();

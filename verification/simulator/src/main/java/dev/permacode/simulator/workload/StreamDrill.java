@@ -50,7 +50,7 @@ public final class StreamDrill {
 
   private static final int MOST_ROWS = 6;
 
-  /** A call, with the ids that no other call has, and its answer if it got one. */
+  /** A call, with the ids that no other call has, and its answer unless its outcome is unknown. */
   private record Made(List<String> rows, List<String> own, Optional<Assigned> answer) {}
 
   private final Cluster cluster;
@@ -211,7 +211,11 @@ public final class StreamDrill {
           },
           "a call of " + rows + " was told: " + failure.getMessage());
       coverage.reachIf(failure.kind() == Kind.INVALID, Case.JOINED_CALL_REFUSED_ALONE);
-      made.add(new Made(rows, own, Optional.empty()));
+      if (failure.kind() == Kind.OUTCOME_UNKNOWN) {
+        made.add(new Made(rows, own, Optional.empty()));
+      } else {
+        neverToLoad.addAll(own);
+      }
     }
   }
 

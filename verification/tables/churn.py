@@ -24,7 +24,7 @@ class Churn:
 
     def commands(self) -> list[list[str]]:
         return [
-            [*line.split(), "--step-size", "1m", "--rebuild"]
+            [*line.split(), "--step-size", "300k", "--rebuild"]
             for line in [
                 f"load {self.dictionary} @busy --column uid --out @{JOB.target}",
                 f"bitmap @{JOB.target} --by ts_day --by campaign --since all --out @busy_users",

@@ -232,8 +232,7 @@ final class TableCommands {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     long stepBytes =
-        options.stepSize != null
-            ? options.stepSize.mebibytes() << 20
+        options.stepBytes != null ? options.stepBytes
             : Math.min(
                 USUAL_STEP_BYTES, Runtime.getRuntime().maxMemory() * STEP_BYTES_FOR_A_BYTE_OF_HEAP);
     Round done;

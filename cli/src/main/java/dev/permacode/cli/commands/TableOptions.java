@@ -1,4 +1,8 @@
 package dev.permacode.cli.commands;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.TypeConversionException;
 
 import dev.permacode.cli.support.Size;
 import dev.permacode.core.env.Address;
@@ -75,9 +79,10 @@ final class TableOptions {
   @Option(
       names = "--step-size",
       paramLabel = "SIZE",
+ converter = StepBytes.class,
       description =
           "How much of a table is read between commits. Default: 32g, or less in little memory.")
-  @Nullable Size stepSize;
+  @Nullable Long stepBytes;
 
   @Spec(Spec.Target.MIXEE)
   @Nullable CommandSpec command;
@@ -121,5 +126,17 @@ final class TableOptions {
     return Objects.requireNonNull(command).commandLine().getParseResult().matchedOptions().stream()
         .map(OptionSpec::longestName)
         .toList();
+  }
+
+  /** Unlike a process's memory, a step may be tiny. */
+  static final class StepBytes implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      Matcher parts = Pattern.compile("([1-9][0-9]{0,5})([kmgt])(i?b)?").matcher(text.toLowerCase(Locale.ROOT));
+      if (!parts.matches()) {
+        throw new TypeConversionException("write a whole number and a unit, such as 512m or 8g.");
+      }
+      return Long.parseLong(parts.group(1)) << (10 * " kmgt".indexOf(parts.group(2)));
+    }
   }
 }

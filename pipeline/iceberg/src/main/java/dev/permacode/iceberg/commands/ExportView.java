@@ -181,7 +181,7 @@ public final class ExportView implements View<ExportView.Range> {
           (file, to) -> {
             Range range = orders.get(file).unit();
             return EntriesOfCodes.export(
-                files.get(file).name(), to, snapshot, snapshot.codes(range.from, range.to), rows);
+                files.get(file).name(), to, snapshot.forExport(), snapshot.codes(range.from, range.to), rows);
           });
     }
     return outlet.written();

@@ -1,4 +1,5 @@
 package dev.permacode.iceberg.rows;
+import java.nio.file.Files;
 
 import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.catalog.PinnedTable;
@@ -74,7 +75,7 @@ final class LiveRows {
       }
     }
     if (out.metrics().recordCount() == 0) {
-      writeEmpty(schema, to.path());
+      writeEmpty(schema, to.out());
     }
     return out.metrics();
   }
@@ -114,10 +115,11 @@ final class LiveRows {
   }
 
   /** Iceberg writes no file for no rows, but a unit needs one, or every run would make it again. */
-  private static void writeEmpty(Schema schema, Path to) throws IOException {
+  private static void writeEmpty(Schema schema, OutputStream to) throws IOException {
+    Path empty = Files.createTempFile("permacode-", ".parquet");
     try (ParquetFileWriter file =
         new ParquetFileWriter(
-            new LocalOutputFile(to),
+            new LocalOutputFile(empty),
             ParquetSchemaUtil.convert(schema, "table"),
             ParquetFileWriter.Mode.OVERWRITE,
             ROW_GROUP_BYTES,
@@ -126,7 +128,10 @@ final class LiveRows {
             ParquetProperties.builder().build())) {
       file.start();
       file.end(Map.of());
-    }
+      Files.copy(empty, to);
+    } finally {
+ Files.delete(empty);
+}
   }
 
   /** Closing its stream leaves the file open, since it would otherwise be gone. */

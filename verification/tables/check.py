@@ -29,7 +29,7 @@ def code_all(lake: Lake) -> None:
             *drop,
         )
         lake.run("export", job.dictionary, "--out", f"@labels_{job.dictionary}")
-        check_coded(lake, job, f"labels_{job.dictionary}")
+        check_coded(lake, job, f"labels_{job.dictionary}", {})
         print("Spark reads", job.target, "rightly.", flush=True)
 
 
@@ -76,7 +76,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=17500, help="the first of the cluster's 20")
     parser.add_argument("--pyiceberg", metavar="PYTHON", help="one that has pyiceberg")
     parser.add_argument("--only", choices=["awkward", "churn"])
-    parser.add_argument("--rounds", type=int, default=12)
+    parser.add_argument("--rounds", type=int, default=16)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     lake = Lake(Path(tempfile.mkdtemp(prefix="tables-")), options.jars, options.port)

@@ -19,6 +19,7 @@ class Churn:
         self.next_id = 3000
         self.dictionary = "busy"
         self.added_columns = 0
+        self.erased: dict[str, int] = {}
         create(lake, "busy", 2 + seed % 2, MERGE_ON_READ, ", id % 4 campaign")
         lake.run("create", self.dictionary, "--as", "bytes", "--replicas", 1)
 
@@ -59,17 +60,39 @@ class Churn:
         self.lake.sql("call lake.system.expire_snapshots('db.busy', timestamp '2200-01-01')")
 
     def erase(self) -> None:
-        """A value that is erased and comes again gets its code back, so its rows go first."""
-        (value,) = self.random.choice(
-            self.lake.rows("select distinct uid from busy_decoded where uid is not null")
+        value, code = self.random.choice(
+            self.lake.rows("select value, code from busy_labels where value like 'u_'")
         )
-        self.lake.sql(f"delete from busy where uid = '{value}'")
+        self.erased[value] = code
         (self.lake.folder / "erase.txt").write_text(value + "\n")
         self.lake.run("erase", self.dictionary, "erase.txt", "--confirm", self.dictionary)
 
     def rename(self) -> None:
         old, self.dictionary = self.dictionary, f"busy{self.random.randrange(10**9)}"
         self.lake.run("rename", old, self.dictionary)
+
+    def highest_code(self) -> int:
+        return int(self.lake.report("versions", self.dictionary)[-1]["size"])
+
+    def import_pairs(self) -> None:
+        code = self.highest_code() + 10
+        (self.lake.folder / "pairs.csv").write_text(f"value,code\nimported{code},{code}\n")
+        self.lake.run("import", self.dictionary, "pairs.csv", "--column", "value", "--code-column", "code")
+
+    def restore(self) -> None:
+        """The dictionary loses a version that all the tables have."""
+        lake, backup = self.lake, f"backup{self.next_id}"
+        lake.run("backup", self.dictionary, "--to", backup)
+        self.append()
+        self.settle()
+        lost = self.highest_code()
+        lake.run("drop", self.dictionary, "--confirm", self.dictionary)
+        lake.run("restore", self.dictionary, "--from", backup, "--replicas", 1)
+        lake.run("resume", self.dictionary, "--after", lost)
+        load, _, decode, _ = self.commands()
+        for words in [load, decode]:
+            errors = lake.start(*words[:-1]).communicate()[1]
+            expect("--rebuild" in errors, True, f"{words[0]} after lost history: {errors}")
 
     def play(self, rounds: int) -> None:
         changes: list[Callable[[], None]] = [
@@ -79,6 +102,8 @@ class Churn:
             self.expire,
             self.erase,
             self.rename,
+            self.import_pairs,
+            self.restore,
         ]
         self.settle()
         for number in range(rounds):
@@ -117,7 +142,7 @@ class Churn:
         lake = self.lake
         for words in self.commands():
             lake.run(*words)
-        check_coded(lake, JOB, "busy_labels")
+        check_coded(lake, JOB, "busy_labels", self.erased)
         check_counts(
             lake, "busy_users", "busy", "uid", {"ts_day": "to_date(ts)", "campaign": "campaign"}
         )

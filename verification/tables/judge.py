@@ -9,8 +9,8 @@ def expect(found: object, wanted: object, what: str) -> None:
         raise AssertionError(f"{what}: found {str(found)[:300]}, and wanted {str(wanted)[:300]}")
 
 
-def check_coded(lake: Lake, job: Job, labels_table: str) -> None:
-    """The labels must be up to date."""
+def check_coded(lake: Lake, job: Job, labels_table: str, erased: dict[str, int]) -> None:
+    """The labels must be up to date. An erased value keeps its code, and has no label."""
     source = lake.spark.table(job.source)
     if job.drops_values:
         outer, _, inner = job.column.partition(".")
@@ -31,6 +31,8 @@ def check_coded(lake: Lake, job: Job, labels_table: str) -> None:
     )
 
     labels = dict(lake.rows(f"select value, code from {labels_table}"))
+    expect(erased.keys() & labels.keys(), set(), "erased values in the labels")
+    labels |= erased
     values = lake.rows(f"select id, cast({job.column} as string) from {job.source}")
     wanted = [(id, None if value is None else labels[value]) for id, value in values]
     expect(

@@ -232,7 +232,8 @@ final class TableCommands {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     long stepBytes =
-        options.stepBytes != null ? options.stepBytes
+        options.stepBytes != null
+            ? options.stepBytes
             : Math.min(
                 USUAL_STEP_BYTES, Runtime.getRuntime().maxMemory() * STEP_BYTES_FOR_A_BYTE_OF_HEAP);
     Round done;

@@ -1,23 +1,23 @@
 package dev.permacode.cli.commands;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import picocli.CommandLine.TypeConversionException;
 
-import dev.permacode.cli.support.Size;
 import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Locations;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options of a command that can make an Iceberg table match its source. */
 final class TableOptions {
@@ -79,7 +79,7 @@ final class TableOptions {
   @Option(
       names = "--step-size",
       paramLabel = "SIZE",
- converter = StepBytes.class,
+      converter = StepBytes.class,
       description =
           "How much of a table is read between commits. Default: 32g, or less in little memory.")
   @Nullable Long stepBytes;
@@ -132,7 +132,8 @@ final class TableOptions {
   static final class StepBytes implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
-      Matcher parts = Pattern.compile("([1-9][0-9]{0,5})([kmgt])(i?b)?").matcher(text.toLowerCase(Locale.ROOT));
+      Matcher parts =
+          Pattern.compile("([1-9][0-9]{0,5})([kmgt])(i?b)?").matcher(text.toLowerCase(Locale.ROOT));
       if (!parts.matches()) {
         throw new TypeConversionException("write a whole number and a unit, such as 512m or 8g.");
       }

@@ -26,12 +26,13 @@ record Evidence(
     this(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   }
 
-  /** Of the lookups and the breaks alone, so that it runs no job. */
+  /** Of the lookups, the tables and the breaks alone, so that it runs no job. */
   static Evidence inPlan(Provenance cells) {
     Evidence all = new Evidence();
     cells.lookups().stream()
         .flatMap(Marks::in)
         .forEach(mark -> all.marks.put(mark, "a lookup at version " + mark.version()));
+    cells.tables().forEach(it -> all.marks.put(it.mark(), "the table " + it.table()));
     cells.breaks().forEach(node -> all.caveats.add("they come through " + node));
     return all;
   }

@@ -98,6 +98,7 @@ final class WrittenMarks implements WrittenColumns.Correction {
   /** Other columns are worth no job. A declared schema has no mark, so the name counts too. */
   private static boolean looksLikeCodes(Provenance cells) {
     return !cells.lookups().isEmpty()
+        || !cells.tables().isEmpty()
         || cells.columns().stream()
             .anyMatch(
                 each ->

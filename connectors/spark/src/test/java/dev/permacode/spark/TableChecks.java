@@ -2,6 +2,7 @@ package dev.permacode.spark;
 
 import static org.apache.spark.sql.functions.input_file_name;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Mark;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -162,5 +164,61 @@ class TableChecks extends MarkChecks {
     compactIceberg(table);
 
     assertThat(decoded(vouched(spark.table(table)))).containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  /** Has the command load ann into a table, which Spark's catalog then takes over. */
+  private String tableOfTheCommand() throws Exception {
+    Path catalogs =
+        Files.write(
+            folder.resolve("catalogs.properties"),
+            List.of(
+                "spark.sql.catalog.lake.uri=jdbc:sqlite:" + folder + "/catalog.db",
+                "spark.sql.catalog.lake.warehouse=" + folder + "/warehouse"));
+    command(
+        0, "export", plain.name(), "--out", "iceberg://lake/ads.labels", "--catalogs", catalogs);
+    command(
+        0,
+        "load",
+        plain.name(),
+        "iceberg://lake/ads.labels",
+        "--column",
+        "value",
+        "--out",
+        "iceberg://lake/ads.coded",
+        "--catalogs",
+        catalogs);
+    iceberg(ours, ours);
+    try (Stream<Path> files = Files.list(folder.resolve("warehouse/ads/coded/metadata"))) {
+      Path newest =
+          files
+              .filter(it -> it.toString().endsWith(".metadata.json"))
+              .max(Path::compareTo)
+              .orElseThrow();
+      SparkSession.setActiveSession(spark);
+      spark
+          .sql("CALL %s.system.register_table('ads.coded', '%s')".formatted(ICEBERG, newest))
+          .collect();
+    }
+    return ICEBERG + ".ads.coded";
+  }
+
+  @Test
+  void aTableOfTheCommandsVouchesForItsOwnFilesAndColumns() throws Exception {
+    String table = tableOfTheCommand();
+    snapshot = users().latest();
+    String codes = "SELECT value_code AS id_code FROM " + table;
+    assertThat(decoded(spark.sql(codes))).containsExactly("ann");
+    assertThat(decoded(copied(spark.sql(codes)))).containsExactly("ann");
+    assertUnverified(spark.sql("SELECT code AS id_code FROM " + table), table);
+    SparkSnapshot other =
+        SparkDictionary.open(spark, client.create("o" + plain.name()).name()).latest();
+    assertThatThrownBy(() -> other.decode(spark.sql(codes), "id_code").collect())
+        .hasMessageContaining("different dictionaries");
+
+    long ourSnapshot =
+        spark.sql("SELECT snapshot_id FROM %s.snapshots".formatted(table)).first().getLong(0);
+    spark.sql("INSERT INTO %s VALUES ('eve', 1, 1)".formatted(table));
+    assertUnverified(spark.sql(codes), table);
+    assertThat(decoded(spark.sql(codes + " VERSION AS OF " + ourSnapshot))).containsExactly("ann");
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.spark.plan;
 
+import dev.permacode.client.Mark;
 import java.util.List;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.Metadata;
@@ -10,10 +11,17 @@ import org.apache.spark.sql.types.Metadata;
  *
  * @param columns every one that the cells have been in
  * @param lookups the metadata of each lookup that gave some
- * @param breaks what ended each path that leads to neither a lookup nor a scan, in words
+ * @param breaks what ended each path that leads to no lookup, scan or table, in words
  */
 public record Provenance(
-    List<Attribute> columns, List<Metadata> lookups, List<Scan> scans, List<String> breaks) {
+    List<Attribute> columns,
+    List<Metadata> lookups,
+    List<Scan> scans,
+    List<OfTable> tables,
+    List<String> breaks) {
+  /** A column of an Iceberg table whose mark covers all that is read of it. */
+  public record OfTable(Mark mark, String table) {}
+
   /** A column of plain Parquet files. */
   public record Scan(ParquetFiles files, String column) {}
 }

@@ -121,7 +121,12 @@ final class Tracer {
 
   private class Walk {
     private final Provenance found =
-        new Provenance(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        new Provenance(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     private final IdentityHashMap<LogicalPlan, Set<List<Object>>> seen = new IdentityHashMap<>();
     private final boolean passesBreaks;
 
@@ -164,7 +169,9 @@ final class Tracer {
       } else if (plan instanceof Union) {
         children.forEach(child -> column(child, position, listings));
       } else if (children.isEmpty()) {
-        if (!plan.maxRows().contains(0L)) {
+        Optional<Provenance.OfTable> table = IcebergScan.markOf(plan, column.name());
+        table.ifPresent(found.tables()::add);
+        if (table.isEmpty() && !plan.maxRows().contains(0L)) {
           found.breaks().add(describeLeaf(plan));
         }
       } else if (keepsState(plan) && !passesBreaks) {
@@ -272,6 +279,7 @@ final class Tracer {
       found.lookups().addAll(cached.lookups());
       found.breaks().addAll(cached.breaks());
       found.scans().addAll(cached.scans());
+      found.tables().addAll(cached.tables());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.permacode.iceberg.commands;
 import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 
 import dev.permacode.client.Mark;
+import dev.permacode.client.tables.TableMark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
@@ -13,7 +14,6 @@ import dev.permacode.iceberg.catalog.TableName;
 import dev.permacode.iceberg.mirror.Bound;
 import dev.permacode.iceberg.mirror.MirroredTable;
 import dev.permacode.iceberg.mirror.SourceSnapshot;
-import dev.permacode.iceberg.mirror.TableMark;
 import dev.permacode.iceberg.mirror.TargetShape;
 import dev.permacode.iceberg.mirror.UnitKeys;
 import dev.permacode.iceberg.mirror.UnitOrder;

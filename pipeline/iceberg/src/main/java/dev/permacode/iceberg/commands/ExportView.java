@@ -2,11 +2,11 @@ package dev.permacode.iceberg.commands;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Snapshot;
+import dev.permacode.client.tables.TableMark;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.mirror.Bound;
 import dev.permacode.iceberg.mirror.MirroredTable;
-import dev.permacode.iceberg.mirror.TableMark;
 import dev.permacode.iceberg.mirror.TargetShape;
 import dev.permacode.iceberg.mirror.UnitOrder;
 import dev.permacode.iceberg.mirror.View;
@@ -181,7 +181,11 @@ public final class ExportView implements View<ExportView.Range> {
           (file, to) -> {
             Range range = orders.get(file).unit();
             return EntriesOfCodes.export(
-                files.get(file).name(), to, snapshot.forExport(), snapshot.codes(range.from, range.to), rows);
+                files.get(file).name(),
+                to,
+                snapshot.forExport(),
+                snapshot.codes(range.from, range.to),
+                rows);
           });
     }
     return outlet.written();

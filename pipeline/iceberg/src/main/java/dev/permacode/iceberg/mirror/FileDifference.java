@@ -1,5 +1,7 @@
 package dev.permacode.iceberg.mirror;
 
+import dev.permacode.client.tables.Stamp;
+import dev.permacode.client.tables.UnitFile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -42,7 +44,7 @@ record FileDifference<U extends View.Unit>(
     Map<String, List<DataFile>> byKey = new LinkedHashMap<>();
     Predicate<FileScanTask> isWithin = bound.selector();
     for (FileScanTask task : files) {
-      Optional<UnitFile> name = UnitFile.of(task.file());
+      Optional<UnitFile> name = UnitFile.at(task.file().location());
       if (!isWithin.test(task)) {
         outside.add(task.file());
       } else if (name.isEmpty()
@@ -66,7 +68,8 @@ record FileDifference<U extends View.Unit>(
 
   /** Whether these are all the files of one attempt at a unit, each once. */
   static boolean areOneWholeUnit(Collection<DataFile> files) {
-    List<UnitFile> names = files.stream().flatMap(file -> UnitFile.of(file).stream()).toList();
+    List<UnitFile> names =
+        files.stream().flatMap(file -> UnitFile.at(file.location()).stream()).toList();
     return names.stream().map(UnitFile::attempt).distinct().count() == 1
         && names.stream().map(UnitFile::index).distinct().count() == files.size()
         && files.size() == names.getFirst().count();

@@ -3,6 +3,9 @@ package dev.permacode.iceberg.mirror;
 import static dev.permacode.iceberg.mirror.MirroredTable.STAGING;
 import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 
+import dev.permacode.client.tables.Stamp;
+import dev.permacode.client.tables.TableMark;
+import dev.permacode.client.tables.UnitFile;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.catalog.TableCatalog;
@@ -367,7 +370,8 @@ public final class Mirror<U extends View.Unit> {
     View.Made made = view.make(units.stream().map(unit -> new UnitOrder<>(unit, table)).toList());
     Map<String, List<DataFile>> byKey =
         made.files().stream()
-            .collect(Collectors.groupingBy(file -> UnitFile.of(file).orElseThrow().key()));
+            .collect(
+                Collectors.groupingBy(file -> UnitFile.at(file.location()).orElseThrow().key()));
     // Otherwise the target would be published with rows missing.
     if (byKey.size() != units.size()
         || !byKey.values().stream().allMatch(FileDifference::areOneWholeUnit)) {
@@ -391,7 +395,7 @@ public final class Mirror<U extends View.Unit> {
     }
     boolean hasMisses =
         after.stream()
-            .flatMap(file -> UnitFile.of(file).stream())
+            .flatMap(file -> UnitFile.at(file.location()).stream())
             .anyMatch(it -> it.stamp().hasMisses());
     return tries.commit(
         now.table(), isLast ? now.publishing(step, view, hasMisses) : now.staging(step));
@@ -399,6 +403,7 @@ public final class Mirror<U extends View.Unit> {
 
   private void countRemoved(List<DataFile> files) {
     filesRemoved += files.size();
-    filesOfOthers += (int) files.stream().filter(file -> UnitFile.of(file).isEmpty()).count();
+    filesOfOthers +=
+        (int) files.stream().filter(file -> UnitFile.at(file.location()).isEmpty()).count();
   }
 }

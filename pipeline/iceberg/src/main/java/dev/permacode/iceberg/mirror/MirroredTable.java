@@ -3,6 +3,9 @@ package dev.permacode.iceberg.mirror;
 import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 
 import dev.permacode.client.Mark;
+import dev.permacode.client.tables.Stamp;
+import dev.permacode.client.tables.TableMark;
+import dev.permacode.client.tables.UnitFile;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,7 +31,7 @@ public record MirroredTable(PinnedTable table) {
   static final String RECIPE = "permacode.recipe";
 
   /** In each snapshot's summary, and for {@code main} a property too, as snapshots expire. */
-  static final String MARK = "permacode.mark";
+  static final String MARK = TableMark.KEY;
 
   /** A property: the last of the table's marks that a rebuild found lost. */
   static final String LOST_MARK = "permacode.lost-mark";
@@ -38,9 +41,6 @@ public record MirroredTable(PinnedTable table) {
 
   /** In each snapshot's summary: the bound that it was made within. */
   static final String SINCE = "permacode.since";
-
-  /** A property: the field ids of the columns of codes, in the order of the marks. */
-  static final String CODE_FIELDS = "permacode.code-fields";
 
   /** In a published snapshot's summary: the dictionaries' last erasures, if they count. */
   static final String ERASURES = "permacode.erasures";
@@ -69,7 +69,9 @@ public record MirroredTable(PinnedTable table) {
   public static Map<String, String> codeFields(List<Integer> ids) {
     return ids.isEmpty()
         ? Map.of()
-        : Map.of(CODE_FIELDS, ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
+        : Map.of(
+            TableMark.CODE_FIELDS,
+            ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   /**
@@ -77,10 +79,7 @@ public record MirroredTable(PinnedTable table) {
    * files.
    */
   public Optional<Mark> markOfField(int id) {
-    int position =
-        List.of(table.metadata().property(CODE_FIELDS, "").split(","))
-            .indexOf(Integer.toString(id));
-    return position < 0 ? Optional.empty() : mark().map(all -> all.marks().get(position));
+    return TableMark.ofField(table.metadata().properties(), id);
   }
 
   /** What our last snapshot was made from, unless that has expired. */
@@ -122,7 +121,7 @@ public record MirroredTable(PinnedTable table) {
             .orElse(false);
     Map<Stamp, Boolean> lost = new HashMap<>();
     return file ->
-        UnitFile.of(file)
+        UnitFile.at(file.location())
             .map(ours -> lost.computeIfAbsent(ours.stamp(), now::hasLost))
             .orElse(othersMay);
   }

@@ -1,10 +1,8 @@
 package dev.permacode.iceberg.mirror;
+import dev.permacode.core.Sha256;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -38,12 +36,6 @@ public final class UnitKeys {
   }
 
   static String hash(String... parts) {
-    try {
-      byte[] text = String.join("\0", parts).getBytes(UTF_8);
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(text), 0, KEY_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError(e);
-    }
+    return Sha256.hexOf(String.join("\0", parts).getBytes(UTF_8)).substring(0, 2 * KEY_BYTES);
   }
 }

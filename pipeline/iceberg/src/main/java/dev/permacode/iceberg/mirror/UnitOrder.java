@@ -1,5 +1,7 @@
 package dev.permacode.iceberg.mirror;
 
+import dev.permacode.client.tables.Stamp;
+import dev.permacode.client.tables.UnitFile;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;

@@ -1,5 +1,6 @@
 package dev.permacode.iceberg.mirror;
 
+import dev.permacode.client.tables.TableMark;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;

@@ -1,5 +1,4 @@
 package dev.permacode.iceberg.rows;
-import java.nio.file.Files;
 
 import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.catalog.PinnedTable;
@@ -7,6 +6,7 @@ import dev.permacode.pipeline.support.NamelessFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -130,8 +130,8 @@ final class LiveRows {
       file.end(Map.of());
       Files.copy(empty, to);
     } finally {
- Files.delete(empty);
-}
+      Files.delete(empty);
+    }
   }
 
   /** Closing its stream leaves the file open, since it would otherwise be gone. */

@@ -4,6 +4,7 @@ import static dev.permacode.iceberg.mirror.ModelLake.EVENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Mark;
+import dev.permacode.client.tables.TableMark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.iceberg.catalog.CatalogSettings;
 import dev.permacode.iceberg.catalog.PinnedTable;

@@ -6,6 +6,8 @@ import static dev.permacode.iceberg.mirror.ModelRow.DAY;
 import static dev.permacode.iceberg.mirror.ModelRow.ID;
 import static dev.permacode.iceberg.mirror.ModelRow.USER;
 
+import dev.permacode.client.tables.Stamp;
+import dev.permacode.client.tables.TableMark;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.catalog.TableName;
 import dev.permacode.iceberg.mirror.FileForFileView.AddedColumn;

@@ -1,6 +1,7 @@
 package dev.permacode.iceberg.mirror;
 
 import dev.permacode.client.Mark;
+import dev.permacode.client.tables.TableMark;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

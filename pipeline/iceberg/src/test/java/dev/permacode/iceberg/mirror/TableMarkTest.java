@@ -3,6 +3,8 @@ package dev.permacode.iceberg.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Mark;
+import dev.permacode.client.tables.Stamp;
+import dev.permacode.client.tables.TableMark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,4 +1,4 @@
-package dev.permacode.iceberg.mirror;
+package dev.permacode.client.tables;
 
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ public record Stamp(List<Long> versions, String history, boolean hasMisses) {
   private static final Pattern TEXT =
       Pattern.compile("v(\\d{1,18}(?:v\\d{1,18})*)h(\\p{XDigit}{" + HISTORY_DIGITS + "})(m?)");
 
-  static Optional<Stamp> parse(String text) {
+  public static Optional<Stamp> parse(String text) {
     Matcher parts = TEXT.matcher(text);
     if (!parts.matches()) {
       return Optional.empty();
@@ -36,7 +36,7 @@ public record Stamp(List<Long> versions, String history, boolean hasMisses) {
   }
 
   /** Whether any of its versions is earlier than the other in the same place. */
-  boolean isBefore(List<Long> others) {
+  public boolean isBefore(List<Long> others) {
     return IntStream.range(0, others.size()).anyMatch(i -> versions.get(i) < others.get(i));
   }
 

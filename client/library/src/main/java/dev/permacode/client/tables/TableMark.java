@@ -1,4 +1,8 @@
-package dev.permacode.iceberg.mirror;
+package dev.permacode.client.tables;
+import java.util.Map;
+import java.util.Optional;
+import dev.permacode.core.Sha256;
+import java.nio.charset.StandardCharsets;
 
 import dev.permacode.client.Mark;
 import java.util.List;
@@ -13,17 +17,33 @@ import java.util.stream.Stream;
  * @param marks one for each column of codes, in the recipe's order. None is abridged.
  */
 public record TableMark(List<Mark> marks) {
+  /** The table's property that has its mark, and the key in each snapshot's summary. */
+  public static final String KEY = "permacode.mark";
+
+  /**
+   * The table's property that has the field ids of its columns of codes, in the order of the marks.
+   */
+  public static final String CODE_FIELDS = "permacode.code-fields";
+
   private static final Pattern ERA = Pattern.compile(",([^@]+)@(\\d+)");
 
   public TableMark {
     marks = List.copyOf(marks);
   }
 
+  /** Given a table's properties: the mark of a column, if it has codes of ours. */
+  public static Optional<Mark> ofField(Map<String, String> properties, int id) {
+    int position =
+        List.of(properties.getOrDefault(CODE_FIELDS, "").split(",")).indexOf(Integer.toString(id));
+    return Optional.ofNullable(position < 0 ? null : properties.get(KEY))
+        .map(text -> parse(text).marks.get(position));
+  }
+
   public static TableMark of(Mark... marks) {
     return new TableMark(List.of(marks));
   }
 
-  static TableMark parse(String text) {
+  public static TableMark parse(String text) {
     return new TableMark(Stream.of(text.split(" ")).map(Mark::parse).toList());
   }
 
@@ -37,19 +57,19 @@ public record TableMark(List<Mark> marks) {
     return hasLost(other.stamp());
   }
 
-  boolean hasLost(Stamp stamp) {
+  public boolean hasLost(Stamp stamp) {
     List<Long> theirs = stamp.versions();
     return theirs.size() != marks.size()
         || IntStream.range(0, marks.size()).anyMatch(i -> theirs.get(i) > marks.get(i).version())
         || !stamp.history().equals(historyAt(theirs));
   }
 
-  List<Long> versions() {
+  public List<Long> versions() {
     return marks.stream().map(Mark::version).toList();
   }
 
   /** The dictionaries' identities, which a rename or a restore keeps. */
-  String dictionaries() {
+  public String dictionaries() {
     return marks.stream().map(Mark::dictionary).collect(Collectors.joining(" "));
   }
 
@@ -61,7 +81,8 @@ public record TableMark(List<Mark> marks) {
         IntStream.range(0, marks.size())
             .mapToObj(i -> eraAt(marks.get(i), versions.get(i)))
             .collect(Collectors.joining(" "));
-    return UnitKeys.hash(dictionaries(), eras).substring(0, Stamp.HISTORY_DIGITS);
+    return Sha256.hexOf((dictionaries() + "\0" + eras).getBytes(StandardCharsets.UTF_8))
+        .substring(0, Stamp.HISTORY_DIGITS);
   }
 
   private static String eraAt(Mark mark, long version) {
@@ -69,7 +90,7 @@ public record TableMark(List<Mark> marks) {
         .results()
         .takeWhile(era -> Long.parseLong(era.group(2)) <= version)
         .map(era -> era.group(1))
-        .reduce("", (_, later) -> later);
+        .reduce("", (earlier, later) -> later);
   }
 
   @Override

@@ -1,9 +1,8 @@
-package dev.permacode.iceberg.mirror;
+package dev.permacode.client.tables;
 
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.iceberg.DataFile;
 
 /**
  * What a target's file says of itself in its name, {@code pc-KEY-I-of-N-STAMP-ATTEMPT.parquet}.
@@ -13,13 +12,12 @@ import org.apache.iceberg.DataFile;
  * @param count how many files its unit has
  * @param attempt is random, and shared by the files that were made together
  */
-record UnitFile(String key, int index, int count, Stamp stamp, String attempt) {
+public record UnitFile(String key, int index, int count, Stamp stamp, String attempt) {
   private static final Pattern NAME =
       Pattern.compile("pc-(\\w{32})-(\\d{1,9})-of-(\\d{1,9})-(\\w+)-(\\w{32})\\.parquet");
 
   /** Empty if another program wrote the file. */
-  static Optional<UnitFile> of(DataFile file) {
-    String path = file.location();
+  public static Optional<UnitFile> at(String path) {
     Matcher name = NAME.matcher(path.substring(path.lastIndexOf('/') + 1));
     if (!name.matches()) {
       return Optional.empty();
@@ -30,7 +28,7 @@ record UnitFile(String key, int index, int count, Stamp stamp, String attempt) {
         .map(stamp -> new UnitFile(name.group(1), index, count, stamp, name.group(5)));
   }
 
-  String name() {
+  public String name() {
     return "pc-" + key + "-" + index + "-of-" + count + "-" + stamp + "-" + attempt + ".parquet";
   }
 }

@@ -1,15 +1,15 @@
 """Runs are killed and race each other, while the source and the dictionary change."""
 
 import random
-import time
 from collections.abc import Callable
+from threading import Timer
 
 from awkward import MERGE_ON_READ, Job, create
 from judge import check_coded, check_counts, expect
 from lake import REFUSED_OR_UNSETTLED, Lake
 
 JOB = Job("busy", "uid")
-LONGEST_RUN_SECONDS = 4
+LONGEST_RUN_SECONDS = 8
 
 
 class Churn:
@@ -38,7 +38,7 @@ class Churn:
         """The values hardly compress, so that a run takes several steps."""
         first, self.next_id = self.next_id, self.next_id + 6000
         self.lake.sql(f"""insert into busy (id, uid, ts, campaign)
-            select id, concat('u', sha2(cast(id % {first} as string), 512)),
+            select id, concat('u', sha2(cast(if(id % 3 = 0, id, id % 2000) as string), 512)),
             timestamp_seconds(1767225600 + id % 5 * 30000), id % 4
             from range({first}, {self.next_id}, 1, 2)""")
 
@@ -77,7 +77,7 @@ class Churn:
     def import_pairs(self) -> None:
         code = self.highest_code() + 10
         (self.lake.folder / "pairs.csv").write_text(f"value,code\nimported{code},{code}\n")
-        self.lake.run("import", self.dictionary, "pairs.csv", "--column", "value", "--code-column", "code")
+        self.lake.run("import", self.dictionary, "pairs.csv", "--column", "value", "--code-column", "code", "--allow-gaps")
 
     def restore(self) -> None:
         """The dictionary loses a version that all the tables have."""
@@ -114,9 +114,9 @@ class Churn:
                 for words in [load, load, self.random.choice(others)]
             ]
             change = changes[number % len(changes)]
+            for victim in self.random.sample(runs, 2):
+                Timer(self.random.uniform(1, LONGEST_RUN_SECONDS), victim.kill).start()
             change()
-            time.sleep(self.random.uniform(0, LONGEST_RUN_SECONDS))
-            self.random.choice(runs).kill()
             endings = [(run.communicate()[1].strip(), run.returncode) for run in runs]
             for errors, status in endings:
                 expect(

@@ -18,9 +18,10 @@ EXTENSIONS = "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"
 class Lake:
     """Spark writes the sources and judges the targets. Permacode's commands run as processes."""
 
-    def __init__(self, folder: Path, jars: list[Path], port: int) -> None:
+    def __init__(self, folder: Path, jars: list[Path], port: int, at_full_speed: bool = False) -> None:
         self.folder = folder
         self.port = port
+        self.node_memory = "4g" if at_full_speed else "512m"
         self.address = f"{folder}/catalog.db"
         catalog: dict[str, Any] = {
             "spark.sql.catalog.lake": "org.apache.iceberg.spark.SparkCatalog",
@@ -36,7 +37,7 @@ class Lake:
         self.spark = SparkSession.builder.config(
             map=catalog
             | {
-                "spark.master": "local[2]",
+                "spark.master": "local[*]" if at_full_speed else "local[2]",
                 "spark.driver.bindAddress": "127.0.0.1",
                 "spark.driver.host": "127.0.0.1",
                 "spark.ui.enabled": "false",
@@ -47,7 +48,9 @@ class Lake:
                 "spark.sql.adaptive.enabled": "false",
                 "spark.sql.session.timeZone": "UTC",
                 "spark.driver.extraClassPath": ":".join(map(str, jars)),
-                "spark.driver.extraJavaOptions": QUICK_START,
+                "spark.driver.extraJavaOptions": "" if at_full_speed else QUICK_START,
+ "spark.driver.memory": "4g" if at_full_speed else "1g",
+ "spark.permacode.cluster": self.environment["PERMACODE_CLUSTER"],
                 "spark.sql.extensions": EXTENSIONS,
             }
         ).getOrCreate()
@@ -67,7 +70,7 @@ class Lake:
             "--base-port",
             self.port,
             "--node-memory",
-            "512m",
+            self.node_memory,
         )
         self.environment["PERMACODE_CLUSTER"] = (cluster / "address").read_text().strip()
 

@@ -48,7 +48,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -205,7 +204,8 @@ final class TableCommands {
     return source;
   }
 
-  private void repeat(Function<TableRun, Round> round) throws IOException, InterruptedException {
+  private void repeat(Parallel.Mapping<TableRun, Round> round)
+      throws IOException, InterruptedException {
     try (Catalogs catalogs = catalogsOf(options.catalogs, invocation)) {
       if (!options.follow) {
         var _ = runOnce(catalogs, round);
@@ -228,7 +228,7 @@ final class TableCommands {
     }
   }
 
-  private TableRun.Report runOnce(Catalogs catalogs, Function<TableRun, Round> round)
+  private TableRun.Report runOnce(Catalogs catalogs, Parallel.Mapping<TableRun, Round> round)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     long stepBytes =

@@ -1,11 +1,11 @@
 package dev.permacode.client.tables;
-import java.util.Map;
-import java.util.Optional;
-import dev.permacode.core.Sha256;
-import java.nio.charset.StandardCharsets;
 
 import dev.permacode.client.Mark;
+import dev.permacode.core.Sha256;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -69,11 +69,12 @@ public final class BitmapView implements View<BitmapView.Commit> {
   public record Outcome(TableRun.Report table, BitmapTask.Result counts) {}
 
   /** The files that one commit added to one period. */
-  record Commit(List<FileScanTask> files, Optional<Instant> start, PartitionSpec spec)
+  record Commit(
+      List<FileScanTask> files, Optional<Instant> start, PartitionSpec spec, String keySuffix)
       implements View.Unit {
     @Override
     public String key() {
-      return UnitKeys.of(files);
+      return UnitKeys.of(files) + keySuffix;
     }
 
     @Override
@@ -227,7 +228,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   @Override
   public Map<String, String> summary() {
-    return SourceSnapshot.summaryFor(source);
+    return SourceSnapshot.summaryFor(source, read.keySuffix());
   }
 
   @Override
@@ -252,6 +253,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
   @Override
   public List<Commit> units(Bound within) {
     PartitionSpec spec = shape().spec();
+    String suffix = read.keySuffix();
     Map<List<Object>, Commit> units = new LinkedHashMap<>();
     for (FileScanTask file : source.files(MAIN_BRANCH)) {
       if (isWithin(file, within)) {
@@ -259,7 +261,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
         units
             .computeIfAbsent(
                 List.of(start, file.file().dataSequenceNumber()),
-                _ -> new Commit(new ArrayList<>(), start, spec))
+                _ -> new Commit(new ArrayList<>(), start, spec, suffix))
             .files
             .add(file);
       }

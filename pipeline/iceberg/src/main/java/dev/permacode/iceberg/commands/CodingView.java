@@ -116,6 +116,11 @@ final class CodingView extends FileForFileView {
   }
 
   @Override
+  protected String keySuffix() {
+    return read.keySuffix();
+  }
+
+  @Override
   public Bound bound() {
     return bound;
   }
@@ -169,20 +174,16 @@ final class CodingView extends FileForFileView {
         .toList();
   }
 
-  /** Only one load can tell how many strings are new, so there is no more than one. */
-  void rehearse(List<SourceFile> files) {
-    for (List<SourceFile> some :
-        files.stream().filter(it -> !read.isPlain(it.task())).count() <= COPIES_AT_ONCE
-                && !files.isEmpty()
-            ? List.of(files)
-            : tasksOf(files, Function.identity()).stream().limit(1).toList()) {
-      var _ =
-          TableRun.unchecked(
-              () -> {
-                try (TableInputs inputs = inputsOf(some.stream())) {
-                  return job.runTask(inputs, targets(), null, null);
-                }
-              });
+  /**
+   * Only one load can tell how many strings are new, so the copies that one can't take are left
+   * out.
+   */
+  void rehearse(List<SourceFile> files) throws IOException, InterruptedException {
+    try (TableInputs inputs =
+        inputsOf(tasksOf(files, Function.identity()).stream().limit(2).flatMap(List::stream))) {
+      if (!files.isEmpty()) {
+        var _ = job.runTask(inputs, targets(), null, null);
+      }
     }
   }
 

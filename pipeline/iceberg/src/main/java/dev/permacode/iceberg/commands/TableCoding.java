@@ -145,7 +145,7 @@ public final class TableCoding<R> {
   /**
    * Writes nothing. The task is run without an outlet, on the files that a run would begin with.
    */
-  public TableRun.Report rehearse() {
+  public TableRun.Report rehearse() throws IOException, InterruptedException {
     Mirror.Preview<FileForFileView.SourceFile> preview = run.preview(this::view);
     ((CodingView) preview.view()).rehearse(preview.firstStep());
     return new TableRun.Report(

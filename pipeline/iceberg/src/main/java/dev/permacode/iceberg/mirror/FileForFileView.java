@@ -48,10 +48,11 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
    *
    * @param spec the file's own, less the fields of columns that the target lacks
    */
-  public record SourceFile(FileScanTask task, PartitionSpec spec) implements View.Unit {
+  public record SourceFile(FileScanTask task, PartitionSpec spec, String keySuffix)
+      implements View.Unit {
     @Override
     public String key() {
-      return UnitKeys.of(task);
+      return UnitKeys.of(task) + keySuffix;
     }
 
     @Override
@@ -95,6 +96,11 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
                 .formatted(source.name(), column.name));
       }
     }
+  }
+
+  /** Names whatever else the new columns of every file are made from. */
+  protected String keySuffix() {
+    return "";
   }
 
   /** The field id that the target gives to the added column at this position. */
@@ -190,12 +196,13 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
 
   @Override
   public final Map<String, String> summary() {
-    return SourceSnapshot.summaryFor(source);
+    return SourceSnapshot.summaryFor(source, keySuffix());
   }
 
   @Override
   public List<SourceFile> units(Bound bound) {
     Schema schema = schema();
+    String suffix = keySuffix();
     Map<Integer, PartitionSpec> specs = new HashMap<>();
     return source.files(MAIN_BRANCH).stream()
         .filter(bound.selector())
@@ -203,8 +210,8 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
             task ->
                 new SourceFile(
                     task,
-                    specs.computeIfAbsent(
-                        task.spec().specId(), _ -> narrowed(task.spec(), schema))))
+                    specs.computeIfAbsent(task.spec().specId(), _ -> narrowed(task.spec(), schema)),
+                    suffix))
         .toList();
   }
 }

@@ -23,8 +23,12 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
   /** Of the table that was read, which may be one of ours. */
   private static final String READ = "permacode.read-snapshot";
 
-  /** For the snapshot of a target that is made from this table. */
-  public static Map<String, String> summaryFor(PinnedTable source) {
+  /**
+   * For the snapshot of a target that is made from this table.
+   *
+   * @param keySuffix that of its units, which can change without a new snapshot
+   */
+  public static Map<String, String> summaryFor(PinnedTable source, String keySuffix) {
     Snapshot head = source.head(MAIN_BRANCH);
     SourceSnapshot own =
         head == null
@@ -37,7 +41,7 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
     SourceSnapshot first = ours.source().filter(_ -> !ours.wasChangedByOthers()).orElse(own);
     return Map.of(
         READ,
-        own.snapshot,
+        (own.snapshot + " " + keySuffix).strip(),
         TABLE,
         first.table,
         ID,

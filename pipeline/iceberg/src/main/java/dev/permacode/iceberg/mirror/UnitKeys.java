@@ -1,8 +1,8 @@
 package dev.permacode.iceberg.mirror;
-import dev.permacode.core.Sha256;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.core.Sha256;
 import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;

@@ -13,6 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,6 +146,15 @@ public record TableColumn(PinnedTable table, String name, NestedField field) {
           default -> null;
         };
     return Optional.ofNullable(text).map(it -> it.getBytes(UTF_8));
+  }
+
+  /**
+   * Empty, unless the name mapping gives the column other names than its own. A file without ids
+   * may then have gained or lost it, so that is part of what the file's codes are made from.
+   */
+  String otherNames() {
+    List<String> names = mappedNames();
+    return names.isEmpty() || names.equals(List.of(name)) ? "" : id() + "=" + new TreeSet<>(names);
   }
 
   /** Each way in which the table's name mapping lets a file spell it. */

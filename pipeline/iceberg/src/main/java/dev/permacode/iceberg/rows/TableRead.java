@@ -1,4 +1,5 @@
 package dev.permacode.iceberg.rows;
+import java.util.stream.Collectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -77,5 +78,13 @@ public record TableRead(
                     true,
                     value.apply(file).map(it -> it.getBytes(UTF_8)).orElse(null))));
     return new TableFields(table.name().toString(), read, added, removed);
+  }
+
+  /** What the columns' values depend on besides the files themselves. It ends each unit's key. */
+  public String keySuffix() {
+    return columns.values().stream()
+        .map(TableColumn::otherNames)
+        .sorted()
+        .collect(Collectors.joining());
   }
 }

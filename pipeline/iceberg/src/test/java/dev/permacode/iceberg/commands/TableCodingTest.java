@@ -11,13 +11,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.UUIDUtil;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 
 final class TableCodingTest extends TableWorkbench {
@@ -103,6 +110,41 @@ final class TableCodingTest extends TableWorkbench {
     assertThat(load("--json").json().at("/counts/0/new").asInt()).isOne();
     assertThat(lake.rows("coded", "uid_code")).containsExactly("1", "1", "1");
     assertThat(withCodes(users, id.toString())).containsExactly(id + " 1");
+  }
+
+  @Test
+  void aColumnThatAMendedNameMappingBringsToLightGetsItsCodes() throws Exception {
+    Table events = lake.create("events", TestLake.EVENTS, PartitionSpec.unpartitioned());
+    Path imported = folder.resolve("imported");
+    MessageType bare =
+        MessageTypeParser.parseMessageType("message m { optional binary user (STRING); }");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(imported)).withType(bare).build()) {
+      writer.write(new SimpleGroup(bare).append("user", "ann"));
+    }
+    events
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(events.spec())
+                .withPath(imported.toString())
+                .withFormat("parquet")
+                .withFileSizeInBytes(Files.size(imported))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    load().failed(1, "has no field ids");
+
+    String mapping = "[{\"field-id\": 2, \"names\": [%s]}]";
+    events
+        .updateProperties()
+        .set(TableProperties.DEFAULT_NAME_MAPPING, mapping.formatted("\"uid\""))
+        .commit();
+    assertThat(load().succeeded().out()).contains("1 row, 1 null");
+    events
+        .updateProperties()
+        .set(TableProperties.DEFAULT_NAME_MAPPING, mapping.formatted("\"uid\", \"user\""))
+        .commit();
+    assertThat(load().succeeded().out()).contains("1 row, 0 null, 1 new string");
   }
 
   @Test

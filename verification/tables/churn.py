@@ -77,7 +77,16 @@ class Churn:
     def import_pairs(self) -> None:
         code = self.highest_code() + 10
         (self.lake.folder / "pairs.csv").write_text(f"value,code\nimported{code},{code}\n")
-        self.lake.run("import", self.dictionary, "pairs.csv", "--column", "value", "--code-column", "code", "--allow-gaps")
+        self.lake.run(
+            "import",
+            self.dictionary,
+            "pairs.csv",
+            "--column",
+            "value",
+            "--code-column",
+            "code",
+            "--allow-gaps",
+        )
 
     def restore(self) -> None:
         """The dictionary loses a version that all the tables have."""

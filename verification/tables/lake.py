@@ -18,7 +18,9 @@ EXTENSIONS = "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"
 class Lake:
     """Spark writes the sources and judges the targets. Permacode's commands run as processes."""
 
-    def __init__(self, folder: Path, jars: list[Path], port: int, at_full_speed: bool = False) -> None:
+    def __init__(
+        self, folder: Path, jars: list[Path], port: int, at_full_speed: bool = False
+    ) -> None:
         self.folder = folder
         self.port = port
         self.node_memory = "4g" if at_full_speed else "512m"
@@ -49,8 +51,8 @@ class Lake:
                 "spark.sql.session.timeZone": "UTC",
                 "spark.driver.extraClassPath": ":".join(map(str, jars)),
                 "spark.driver.extraJavaOptions": "" if at_full_speed else QUICK_START,
- "spark.driver.memory": "4g" if at_full_speed else "1g",
- "spark.permacode.cluster": self.environment["PERMACODE_CLUSTER"],
+                "spark.driver.memory": "4g" if at_full_speed else "1g",
+                "spark.permacode.cluster": self.environment["PERMACODE_CLUSTER"],
                 "spark.sql.extensions": EXTENSIONS,
             }
         ).getOrCreate()

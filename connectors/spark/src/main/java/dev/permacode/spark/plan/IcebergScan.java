@@ -1,12 +1,4 @@
 package dev.permacode.spark.plan;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 
 import dev.permacode.client.Mark;
 import dev.permacode.client.tables.Stamp;
@@ -14,6 +6,14 @@ import dev.permacode.client.tables.TableMark;
 import dev.permacode.client.tables.UnitFile;
 import dev.permacode.spark.plan.Provenance.OfTable;
 import java.lang.reflect.Method;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 

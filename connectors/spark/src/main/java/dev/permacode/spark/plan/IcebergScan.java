@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.execution.datasources.v2.V2ScanRelationPushDown;
 
 /**
  * Finds the mark of a column in an Iceberg table that the command has written. It goes by the very
@@ -43,6 +45,20 @@ final class IcebergScan {
       };
 
   private IcebergScan() {}
+
+  /**
+   * Plans the scans of a query that reads such a table, which Spark would do only in its next step.
+   * The result must be the query that runs, or other files might be read.
+   */
+  static LogicalPlan withScansPlanned(LogicalPlan query) {
+    return Catalyst.<LogicalPlan>list(query, "collectLeaves").stream()
+            .anyMatch(
+                leaf ->
+                    leaf instanceof DataSourceV2Relation relation
+                        && relation.table().properties().containsKey(TableMark.CODE_FIELDS))
+        ? V2ScanRelationPushDown.apply(query)
+        : query;
+  }
 
   /** Empty unless the table's mark covers every file that the node will read. */
   static Optional<OfTable> markOf(LogicalPlan node, String column) {

@@ -37,7 +37,10 @@ public final class WrittenColumns extends Rule<LogicalPlan> {
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
     if (plan instanceof InsertIntoHadoopFsRelationCommand write) {
-      return write.mapChildren(query -> forFiles(query, Catalyst.list(write, "partitionColumns")));
+      return write.mapChildren(
+          query ->
+              forFiles(
+                  IcebergScan.withScansPlanned(query), Catalyst.list(write, "partitionColumns")));
     } else if (MAKERS_OF_TABLES.contains(plan.nodeName())) {
       return forTable(plan);
     }

@@ -162,7 +162,9 @@ final class StoredClusterTest extends StoredClusterBench {
         for (Answers answers : stored.answers()) {
           Dictionary dictionary = client.dictionary(answers.name());
           if (answers.values().size() > 16 * dictionary.shards()) {
-            Cli.waitUntil(() -> Files.readString(log).contains(" of '" + answers.name() + "': "));
+            String folded = ".*Folded the index of shard [0-9]+ of '" + answers.name() + "'.*";
+            Cli.waitUntil(
+                () -> Files.readAllLines(log).stream().anyMatch(it -> it.matches(folded)));
           }
           assertVersions(stored, dictionary, answers);
           readWhole(dictionary, answers, answers.versions().getFirst());

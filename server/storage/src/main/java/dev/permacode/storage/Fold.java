@@ -81,9 +81,10 @@ final class Fold {
       return Optional.empty();
     }
     try (IndexFileWriter scratch = newFile(fresh + end.rank())) {
+      log("Folding", fresh + " strings to read");
       LevelBuilder builder =
           new LevelBuilder(
-              scratch, shard.shard(), earlier, slicing, end, indexes.batchFor(sliceEntries));
+              scratch, shard.shard(), earlier, slicing, end, indexes.batchFor(sliceEntries, 1));
       while (!builder.reached().equals(end)) {
         if (!isWanted() || !holdings.readingChain(shard::chain, it -> readLink(it, builder))) {
           return Optional.empty();
@@ -155,12 +156,16 @@ final class Fold {
   private void publish(OldLevel level) {
     indexes.publish(level);
     indexes.writeSpareOutline(shard);
+    log("Folded", "%d strings in %d slices".formatted(end.rank(), slicing.slices()));
+  }
+
+  private void log(String stage, String figures) {
     LOG.log(
         Level.INFO,
-        "Folded the index of shard {0} of ''{1}'': {2} strings in {3} slices.",
+        "{0} the index of shard {1} of ''{2}'': {3}.",
+        stage,
         String.valueOf(shard.shard()),
         spec.name(),
-        end.rank(),
-        slicing.slices());
+        figures);
   }
 }

@@ -268,11 +268,14 @@ final class Indexes {
     }
   }
 
-  /** How many entries a {@link SliceSorter} holds, for slices of about this many. */
-  int batchFor(long sliceEntries) {
-    long share =
+  /**
+   * How many entries a {@link SliceSorter} holds, for slices of about this many, if it has one of
+   * so many shares of the heap for that.
+   */
+  int batchFor(long sliceEntries, int shares) {
+    long all =
         Math.min(sliceEntries / BATCHES_PER_SLICE, cache.capacity() / CACHE_PER_SORTED_ENTRY);
-    return (int) Math.max(LEAST_BATCH, share);
+    return (int) Math.max(LEAST_BATCH, all / shares);
   }
 
   private void write(RunOutput output, Function<RunOutput, List<IndexRun>> writing) {

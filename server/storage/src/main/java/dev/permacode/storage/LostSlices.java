@@ -2,13 +2,9 @@ package dev.permacode.storage;
 
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.strings.KeyedHash;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
-import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.index.IndexFileWriter;
 import dev.permacode.storage.index.IndexRun;
-import dev.permacode.storage.index.LevelOutline;
 import dev.permacode.storage.index.OldLevel;
 import dev.permacode.storage.index.SliceSorter;
 import dev.permacode.storage.index.Slicing;
@@ -17,22 +13,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Builds a level's lost slice alone, from the part of each stretch that the outline's fences give
- * it. No digest covers those parts. The slice counts because it has the sum that the outline
- * recorded when all the strings were read (R4). Searches wait for it, so it is not paced.
+ * Builds a level's lost slice alone, from just its own strings. No digest covers those, so the
+ * slice counts only if it has the sum that the outline recorded when all were read (R4). Searches
+ * wait for it, so it is not paced.
  */
 final class LostSlices {
 
   private static final System.Logger LOG = System.getLogger(LostSlices.class.getName());
 
-  /** So many strings are asked of the disk together. */
-  private static final int STRINGS_PER_FETCH = 1 << 18;
+  /** With more, the merge of their batches would take nearly all of the time. */
+  private static final int MOST_THREADS = 6;
 
-  /** So many are on the heap together, which is at most 16 MB. */
-  private static final int STRINGS_PER_READ = 256;
-
-  /** The ranks {@code from} to {@code to}, which are in one stretch. */
-  private record Piece(int stretch, long from, long to) {}
+  /** A slice's entries all go to one pile, which takes this much more heap to sort. */
+  private static final int HEAP_OF_ONE_PILE = 4;
 
   private final Scheduler scheduler;
   private final PackHoldings holdings;
@@ -78,26 +71,7 @@ final class LostSlices {
     if (level == null || level.isWhole() || ranks.count() < level.end().rank()) {
       return false;
     }
-    int number = level.firstLostSlice();
-    Slicing slicing = level.slicing(spec.shards());
-    long entries = level.end().rank() / slicing.slices();
-    IndexRun slice;
-    try (IndexFileWriter scratch = newFile(2 * entries)) {
-      SliceSorter sorter =
-          new SliceSorter(
-              scratch, shard.shard(), slicing, level.end(), indexes.batchFor(entries / 4));
-      new Gathering(ranks, slicing, number, sorter).readAll(level.outline());
-      sorter.endInput();
-      try (IndexFileWriter file = newFile(entries)) {
-        slice = sorter.merge(number, List.of(), level.outline().stretchCount(), file, _ -> {});
-        if (level.matches(slice)) {
-          file.finish(List.of(slice));
-        }
-      }
-    }
-    if (level.matches(slice)) {
-      indexes.publish(List.of(slice));
-    } else {
+    if (!build(shard.shard(), ranks, level)) {
       LOG.log(
           Level.WARNING,
           "The index of shard {0} of ''{1}'' is not of its strings. It will be built again.",
@@ -109,71 +83,50 @@ final class LostSlices {
     return true;
   }
 
-  private IndexFileWriter newFile(long entries) {
-    return indexes.newFile(entries * Indexes.BYTES_PER_ENTRY, Priority.LOAD);
+  /** Returns whether the strings gave the level's first lost slice. */
+  private boolean build(int shard, Ranks ranks, OldLevel level) {
+    int number = level.firstLostSlice();
+    Slicing slicing = level.slicing(spec.shards());
+    long entries = level.end().rank() / slicing.slices();
+    int threads = Math.min(MOST_THREADS, scheduler.parallelism());
+    int batch = indexes.batchFor(entries, HEAP_OF_ONE_PILE * threads);
+    List<IndexFileWriter> files = new ArrayList<>();
+    try {
+      List<SliceSorter> sorters = new ArrayList<>();
+      while (sorters.size() < threads) {
+        files.add(newFile(2 * entries));
+        sorters.add(new SliceSorter(files.getLast(), shard, slicing, level.end(), batch));
+      }
+      scheduler.parallel(
+          threads,
+          threads,
+          i -> new SliceGathering(holdings, ranks, level, number, sorters.get(i)).run(i, threads));
+      files.add(newFile(entries));
+      IndexFileWriter output = files.getLast();
+      List<IndexRun> others =
+          sorters.stream().skip(1).flatMap(sorter -> sorter.runsOf(number).stream()).toList();
+      IndexRun slice =
+          sorters.getFirst().merge(number, others, level.outline().stretchCount(), output, _ -> {});
+      if (level.matches(slice)) {
+        output.finish(List.of(slice));
+        indexes.publish(List.of(slice));
+      }
+      return level.matches(slice);
+    } finally {
+      closeAll(files);
+    }
   }
 
-  /** Gives a sorter the strings of one slice. */
-  private final class Gathering {
-    private final Ranks ranks;
-    private final Slicing slicing;
-    private final int slice;
-    private final SliceSorter sorter;
-    private final KeyedHash hash = spec.hash();
-    private final StringSearch stored = new StringSearch(spec, hash, Slab::open, true);
-    private final Strings strings = new Strings();
-    private final long[] hashes = new long[STRINGS_PER_READ];
-
-    Gathering(Ranks ranks, Slicing slicing, int slice, SliceSorter sorter) {
-      this.ranks = ranks;
-      this.slicing = slicing;
-      this.slice = slice;
-      this.sorter = sorter;
-    }
-
-    void readAll(LevelOutline outline) {
-      LevelOutline.Reader reader = outline.new Reader();
-      List<Piece> pieces = new ArrayList<>();
-      long waiting = 0;
-      for (int stretch = 0; stretch < outline.stretchCount(); stretch++) {
-        long from = reader.cellOf(stretch, slicing.startOf(slice)).from();
-        long to = reader.cellOf(stretch, slicing.startOf(slice + 1) - 1).to();
-        for (long step; from < to; from += step) {
-          step = Math.min(to - from, STRINGS_PER_FETCH - waiting);
-          pieces.add(new Piece(stretch, from, from + step));
-          waiting += step;
-          if (waiting == STRINGS_PER_FETCH) {
-            read(pieces);
-            pieces.clear();
-            waiting = 0;
-          }
-        }
-      }
-      read(pieces);
-    }
-
-    private void read(List<Piece> pieces) {
-      Ranges ranges = new Ranges();
-      pieces.forEach(piece -> stored.want(ranks, piece.from, piece.to, ranges));
-      holdings.cache().fetch(ranges, Priority.LOAD);
-      for (Piece piece : pieces) {
-        for (long rank = piece.from; rank < piece.to; rank += STRINGS_PER_READ) {
-          strings.clear();
-          stored.read(ranks, rank, Math.min(piece.to, rank + STRINGS_PER_READ), strings);
-          hash.ofRange(strings, 0, strings.count(), hashes, 0);
-          sorter.add(hashes, 0, keepOwn(strings.count()), piece.stretch);
-        }
+  /** A failure to delete one doesn't keep the others. */
+  private static void closeAll(List<IndexFileWriter> files) {
+    if (!files.isEmpty()) {
+      try (var _ = files.getFirst()) {
+        closeAll(files.subList(1, files.size()));
       }
     }
+  }
 
-    private int keepOwn(int count) {
-      int kept = 0;
-      for (int i = 0; i < count; i++) {
-        if (slicing.sliceOf(hashes[i]) == slice) {
-          hashes[kept++] = hashes[i];
-        }
-      }
-      return kept;
-    }
+  private IndexFileWriter newFile(long entries) {
+    return indexes.newFile(entries * Indexes.BYTES_PER_ENTRY, Priority.LOAD);
   }
 }

@@ -36,7 +36,7 @@ final class LevelPlants {
               "R4 a slice that is rebuilt from too few strings is used",
               "test FoldTest aLostSliceIsRebuiltAlone",
               new Edit(
-                  "storage.LostSlices",
+                  "storage.SliceGathering",
                   "slicing.startOf(slice)).from()",
                   "slicing.startOf(slice)).to()"),
               new Edit(

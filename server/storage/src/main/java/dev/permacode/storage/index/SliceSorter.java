@@ -103,6 +103,11 @@ public final class SliceSorter {
     scratch.endScratch();
   }
 
+  /** What it has of a slice, for another sorter to {@link #merge}. */
+  public List<IndexRun> runsOf(int slice) {
+    return piles[slice].sorted;
+  }
+
   /**
    * Writes a slice, which the output has yet to finish.
    *

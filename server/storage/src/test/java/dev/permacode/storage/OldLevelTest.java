@@ -445,7 +445,7 @@ class OldLevelTest {
     String file = inOutline ? level().outline().file().name() : fileOfSlice(1);
     replica.holdings.checks().renewDamagedIndexes(_ -> {});
     assertThat(isInUse(file)).isTrue();
-    long lastPage = replica.disk.bytesOf(file).length / PAGE_BYTES - 1;
+    long lastPage = replica.disk.bytesOf(file).length / PAGE_BYTES - 1L;
     replica.disk.flip(file, 8 * PAGE_BYTES * lastPage);
     replica.holdings.checks().renewDamagedIndexes(_ -> {});
     assertThat(isInUse(file)).isFalse();

@@ -71,7 +71,15 @@ final class LostSlices {
     if (level == null || level.isWhole() || ranks.count() < level.end().rank()) {
       return false;
     }
-    if (!build(shard.shard(), ranks, level)) {
+    long began = scheduler.nanoTime();
+    if (build(shard.shard(), ranks, level)) {
+      LOG.log(
+          Level.INFO,
+          "Built a lost slice of the index of shard {0} of ''{1}'' in {2} ms.",
+          String.valueOf(shard.shard()),
+          spec.name(),
+          String.valueOf(scheduler.since(began).toMillis()));
+    } else {
       LOG.log(
           Level.WARNING,
           "The index of shard {0} of ''{1}'' is not of its strings. It will be built again.",

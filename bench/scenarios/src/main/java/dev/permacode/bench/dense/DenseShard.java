@@ -1,5 +1,6 @@
 package dev.permacode.bench.dense;
 
+import dev.permacode.bench.BenchException;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Proc;
@@ -8,6 +9,7 @@ import dev.permacode.client.LoadResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -41,6 +43,19 @@ public final class DenseShard implements Callable<Integer> {
 
   private static final int LEAST_MIB = 4;
 
+  /** The most that a node puts in a slice. A scaled shard has as many slices as a full one. */
+  private static final int SLICE_ENTRIES = 1 << 26;
+
+  /** On average, young runs have one string for so many in a shard's old level. */
+  private static final int OLD_PER_YOUNG = 32;
+
+  /** A shard is folded before it has grown by so many times that. */
+  private static final int MOST_GROWTH = 4;
+
+  private static final int HOURS_IN_A_LOAD = 10;
+  private static final String FOLD_BEGINS = "Folding the index";
+  private static final String FOLD_ENDS = "Folded the index";
+
   /** A shard's share of a disk of 300,000 reads and 3 GB a second, on six machines. */
   private static final DiskCap.Rates DISK = new DiskCap.Rates(7000, 70_000_000);
 
@@ -55,7 +70,9 @@ public final class DenseShard implements Callable<Integer> {
     SMALL,
     COLD,
     RESTART,
-    LOST;
+    LOST,
+    YOUNG,
+    FOLD;
 
     @Override
     public String toString() {
@@ -93,17 +110,22 @@ public final class DenseShard implements Callable<Integer> {
         new Report(spec.commandLine().getOut(), spec.commandLine().getErr(), options.json);
     Past past = new Past(options.workload, 1, 1, options.versions, scaled(NEW));
     try (Rig rig = new Rig(options, past, capped)) {
+      if (scale != 1) {
+        rig.nodes.javaOptions = "-Dpermacode.sliceEntries=" + scaled(SLICE_ENTRIES);
+      }
       rig.prepare(cacheMib(USUAL_MIB), report);
-      rig.nodes.capDisks(disk());
       report.add("stored", rig.stored());
       report.add("floor of an hour", floor());
-      for (Row row : rows) {
+      for (Row row : EnumSet.copyOf(rows)) {
+        rig.nodes.capDisks(disk());
         switch (row) {
           case USUAL -> hoursWith(USUAL_MIB, "usual cache", rig, report);
           case SMALL -> hoursWith(SMALL_MIB, "small cache", rig, report);
           case COLD -> hoursWith(COLD_MIB, "cold", rig, report);
           case RESTART -> restart(rig, report);
           case LOST -> loseIndex(rig, report);
+          case YOUNG -> addYoungRuns(rig, past, report);
+          case FOLD -> growUntilAFold(rig, past, report);
         }
       }
     }
@@ -173,8 +195,10 @@ public final class DenseShard implements Callable<Integer> {
     rig.nodes.awaitQuiet();
   }
 
+  /** A machine that loses one file has its whole disk to build that with. */
   private void loseIndex(Rig rig, Report report) throws IOException {
     rig.nodes.stop();
+    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
     Path largest = rig.indexFiles().getFirst();
     Figures lost = new Figures().with("lost_gb", (double) Files.size(largest) / 1e9);
     Files.delete(largest);
@@ -184,5 +208,51 @@ public final class DenseShard implements Callable<Integer> {
     lost.with("loaded_s", Meter.secondsSince(start));
     rig.nodes.awaitQuiet();
     report.add("largest index file lost", lost.with(rig.nodes.usage().getFirst().figures()));
+  }
+
+  private void loadTenHours(Rig rig) {
+    var _ = rig.calls().hour(HOURS_IN_A_LOAD * scaled(NEW), 0).get();
+  }
+
+  /** How many such loads give the shard as many young strings as it has on average. */
+  private int loadsToMeanAge(Past past) {
+    return (int) (past.size() / OLD_PER_YOUNG / scaled(NEW) / HOURS_IN_A_LOAD);
+  }
+
+  /** A forged shard has just been folded, which is its best state. */
+  private void addYoungRuns(Rig rig, Past past, Report report) throws IOException {
+    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
+    for (int load = 0; load < loadsToMeanAge(past); load++) {
+      loadTenHours(rig);
+    }
+    rig.nodes.awaitQuiet();
+    rig.nodes.capDisks(disk());
+    hoursWith(COLD_MIB, "young runs, cold", rig, report);
+    hoursWith(USUAL_MIB, "young runs, usual cache", rig, report);
+  }
+
+  /** A machine folds one shard at a time, so only the hours are held to the shard's share. */
+  private void growUntilAFold(Rig rig, Past past, Report report) throws IOException {
+    long begun = rig.nodes.timesLogged(FOLD_BEGINS);
+    long ended = rig.nodes.timesLogged(FOLD_ENDS);
+    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
+    for (int load = 0; rig.nodes.timesLogged(FOLD_BEGINS) == begun; load++) {
+      if (load > MOST_GROWTH * loadsToMeanAge(past)) {
+        throw new BenchException("The shard has grown by an eighth, and no fold has begun.");
+      }
+      loadTenHours(rig);
+    }
+    Nodes.Usage before = rig.nodes.usage().getFirst();
+    long start = System.nanoTime();
+    rig.nodes.capDisks(disk());
+    report.add("hour beside a fold", hour(rig, scaled(RETURNING)));
+    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
+    while (rig.nodes.timesLogged(FOLD_ENDS) == ended) {
+      Meter.pause(Duration.ofMillis(100));
+    }
+    Figures fold = rig.nodes.usage().getFirst().since(before).figures();
+    report.add("the fold and that hour", fold.with(Figures.WALL, Meter.secondsSince(start)));
+    rig.nodes.capDisks(disk());
+    report.add("hour right after the fold", hour(rig, scaled(RETURNING)));
   }
 }

@@ -131,6 +131,11 @@ final class Nodes {
     return folder.resolve("node-" + node + ".log");
   }
 
+  /** How many lines of the first node's log have the text. */
+  long timesLogged(String text) throws IOException {
+    return Files.readAllLines(logOf(0)).stream().filter(line -> line.contains(text)).count();
+  }
+
   /** Runs one of the product's commands on the cluster. */
   void command(String... words) throws IOException {
     List<String> command = new ArrayList<>(List.of(launcher.toString()));

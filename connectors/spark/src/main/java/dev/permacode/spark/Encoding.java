@@ -7,6 +7,10 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.unsafe.types.UTF8String;
+import org.jspecify.annotations.Nullable;
 
 /** Codes, found by asking the shards about each window's strings. */
 record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onMiss)
@@ -16,7 +20,7 @@ record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onM
   /** What to do about a value that is not in the version. */
   enum OnMiss {
     NULL(""),
-    FAIL("To get null for it, use find."),
+    FAIL("To get null for it, use find, or in SQL permacode_find."),
     INPUT_CHANGED(
         "The rows that were loaded have left Spark's cache, and the input has changed since. Load it"
             + " again under a new id.");
@@ -37,25 +41,42 @@ record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onM
     };
   }
 
+  @Override
+  public Optional<Literal> ofConstant(@Nullable Object constant) {
+    Strings cell = new Strings();
+    if (constant == null) {
+      cell.addNull();
+    } else {
+      byte[] bytes = constant instanceof UTF8String text ? text.getBytes() : (byte[]) constant;
+      cell.add(bytes, 0, bytes.length);
+    }
+    Codes code = codesOf(snapshot(), "a constant", cell);
+    return Optional.of(new Literal(code.has(0) ? code.get(0) : null, type()));
+  }
+
   Snapshot snapshot() {
     return target.snapshotForTask(mark).under(rule).reading(reading);
   }
 
   Cells lookUp(Snapshot snapshot, int partition, Strings cells) {
+    return cells(codesOf(snapshot, place(partition), cells));
+  }
+
+  private Codes codesOf(Snapshot snapshot, String place, Strings cells) {
     if (onMiss == OnMiss.NULL) {
-      return cells(snapshot.find(cells));
+      return snapshot.find(cells);
     }
-    Strings values = snapshot.values(cells, row -> refuseInvalid(partition));
-    return cells(snapshot.encode(values, row -> place(partition), onMiss.advice));
+    Strings values = snapshot.values(cells, row -> refuseInvalid(place));
+    return snapshot.encode(values, row -> place, onMiss.advice);
   }
 
   /** It quotes no value, since Spark writes a task's failure to its logs. */
-  private void refuseInvalid(int partition) {
+  private void refuseInvalid(String place) {
     // The load has counted its invalid rows, and they stay null.
     if (onMiss != OnMiss.INPUT_CHANGED) {
       throw PermacodeException.invalid(
-          "The value at %s %s. To see it, use find, which gives it a null code."
-              .formatted(place(partition), rule.kind().whyNot()));
+          "The value at %s %s. To see it, use find, or in SQL permacode_find, which gives it a null code."
+              .formatted(place, rule.kind().whyNot()));
     }
   }
 

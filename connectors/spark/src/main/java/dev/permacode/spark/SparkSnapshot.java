@@ -101,12 +101,16 @@ public final class SparkSnapshot {
     return codes(frame, column, "").replace(new Vouching(target, snapshot.mark()));
   }
 
-  /** These three are for SQL. */
-  Expression encoding(Expression values) {
+  /** These four are for SQL. */
+  Expression encoding(Expression values, Encoding.OnMiss onMiss) {
     Rule rule = snapshot.reading(reading).rule();
     return new Lookup(
         DataFrames.cast(values, Source.typeOfValues(values.sql(), values.dataType(), rule.kind())),
-        new Encoding(target, snapshot.mark(), rule, reading, Encoding.OnMiss.FAIL));
+        new Encoding(target, snapshot.mark(), rule, reading, onMiss));
+  }
+
+  void requireTypeOfValues(Expression values) {
+    Source.typeOfValues(nameOf(values), values.dataType(), snapshot.rule().kind());
   }
 
   Expression decoding(Expression codes, boolean isBinary) {

@@ -5,12 +5,20 @@ import static org.apache.spark.sql.types.DataTypes.LongType;
 
 import dev.permacode.core.DictionaryTag;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.AssigningWrite;
+import dev.permacode.spark.plan.Assignment;
 import dev.permacode.spark.plan.Catalyst;
+import dev.permacode.spark.plan.LoadThenWrite;
 import dev.permacode.spark.plan.Planner;
 import dev.permacode.spark.plan.SetAggregate;
 import dev.permacode.sql.Bitmaps;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.BiFunction;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.UDFRegistration;
@@ -18,14 +26,14 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.api.java.UDF2;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
-import org.apache.spark.unsafe.types.UTF8String;
+import org.apache.spark.sql.types.StructType;
 import scala.Option;
 import scala.runtime.AbstractFunction1;
 import scala.runtime.BoxedUnit;
@@ -35,17 +43,33 @@ import scala.runtime.BoxedUnit;
  * {@link #register}.
  */
 public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions, BoxedUnit> {
+  /** Those of the sessions that were started with this class. */
+  private static final Set<SparkSessionExtensions> EXTENDED =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  private static final StructType PART =
+      new StructType().add("part", LongType, false).add("bitmap", BinaryType, false);
+
   /** A check is built once for each session, before its first query is analysed. */
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
+    EXTENDED.add(extensions);
     extensions.injectCheckRule(
         session -> {
           register(session);
-          return plan -> BoxedUnit.UNIT;
+          return SqlFunctions::checkAssignments;
         });
+    extensions.injectPlanNormalizationRule(
+        session -> LoadThenWrite.rule(session, SqlLookups::load));
     return BoxedUnit.UNIT;
   }
 
+  private static BoxedUnit checkAssignments(LogicalPlan plan) {
+    AssigningWrite.in(plan);
+    return BoxedUnit.UNIT;
+  }
+
+  /** For a session that has started. {@code permacode_assign} needs one that names this class. */
   public static void register(SparkSession spark) {
     Planner.join(spark); // First, since the others trace the nodes that it makes.
     WrittenMarks.join(spark);
@@ -60,16 +84,36 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
     sql.register("permacode_count", ofOne(Bitmaps::count), LongType);
     sql.register(
         "permacode_codes", ofOne(Bitmaps::codes), DataTypes.createArrayType(LongType, false));
-    Catalyst.register(spark, "permacode_encode", given -> lookUp(given, SparkSnapshot::encoding));
-    Catalyst.register(
-        spark,
-        "permacode_decode",
-        given -> lookUp(given, (at, codes) -> at.decoding(codes, false)));
-    Catalyst.register(
-        spark,
-        "permacode_decode_binary",
-        given -> lookUp(given, (at, codes) -> at.decoding(codes, true)));
-    Catalyst.register(spark, "permacode_vouch", given -> lookUp(given, SparkSnapshot::vouching));
+    sql.register(
+        "permacode_split", ofOne(SqlFunctions::split), DataTypes.createArrayType(PART, false));
+    addLookup(spark, "encode", (at, values) -> at.encoding(values, Encoding.OnMiss.FAIL));
+    addLookup(spark, "find", (at, values) -> at.encoding(values, Encoding.OnMiss.NULL));
+    addLookup(spark, "decode", (at, codes) -> at.decoding(codes, false));
+    addLookup(spark, "decode_binary", (at, codes) -> at.decoding(codes, true));
+    addLookup(spark, "vouch", SparkSnapshot::vouching);
+    Catalyst.register(spark, Assignment.FUNCTION, given -> assign(spark, given));
+  }
+
+  private static void addLookup(
+      SparkSession spark, String name, BiFunction<SparkSnapshot, Expression, Expression> call) {
+    String function = "permacode_" + name;
+    Catalyst.register(spark, function, given -> SqlLookups.lookUp(function, given, call));
+  }
+
+  /** Spark takes no rule for a write's plan once a session has started. */
+  private static Expression assign(SparkSession spark, List<Expression> arguments) {
+    if (!EXTENDED.contains(Catalyst.extensions(spark))) {
+      throw PermacodeException.invalid(
+          "%s needs a session that was started with --conf spark.sql.extensions=%s."
+              .formatted(Assignment.FUNCTION, SqlFunctions.class.getName()));
+    }
+    return SqlLookups.assign(arguments);
+  }
+
+  private static Row[] split(byte[] bitmap) {
+    return Bitmaps.split(bitmap).stream()
+        .map(part -> RowFactory.create(part.number(), part.bitmap()))
+        .toArray(Row[]::new);
   }
 
   private static UDF1<byte[], Object> ofOne(UDF1<byte[], Object> function) {
@@ -112,20 +156,5 @@ public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions
           "Codes must be integers, and these are of the type %s. Read them as bigint."
               .formatted(type.simpleString()));
     }
-  }
-
-  private static Expression lookUp(
-      List<Expression> arguments, BiFunction<SparkSnapshot, Expression, Expression> call) {
-    if (arguments.size() == 3
-        && arguments.get(1) instanceof Literal dictionary
-        && dictionary.value() instanceof UTF8String name
-        && arguments.get(2) instanceof Literal version
-        && version.dataType() instanceof IntegralType
-        && version.value() instanceof Number number) {
-      SparkDictionary opened = SparkDictionary.open(SparkSession.active(), name.toString());
-      return call.apply(opened.at(number.longValue()), arguments.get(0));
-    }
-    throw PermacodeException.invalid(
-        "Give a column, a dictionary's name and a version, as in permacode_encode(user, 'user_id', 7).");
   }
 }

@@ -97,11 +97,15 @@ public abstract class Checks {
 
   /** A session that has opened no dictionary, and shares no rules with one that has. */
   static SparkSession newlyBegun() {
+    return newlyBegun(SparkSession.builder());
+  }
+
+  static SparkSession newlyBegun(SparkSession.Builder builder) {
     SparkSession first = SparkSession.active();
     SparkSession.clearActiveSession();
     SparkSession.clearDefaultSession();
     try {
-      return SparkSession.builder().getOrCreate();
+      return builder.getOrCreate();
     } finally {
       SparkSession.setDefaultSession(first);
       SparkSession.setActiveSession(first);

@@ -40,6 +40,7 @@ class MergeChecks extends Checks {
             "SELECT permacode_union_agg(bitmap) FROM t",
             "SELECT permacode_intersect_agg(CASE WHEN kind > 'a' THEN bitmap END) FROM t",
             "SELECT permacode_union_agg(bitmap) OVER () FROM t",
+            "SELECT permacode_union_agg(piece) FROM t LATERAL VIEW inline(permacode_split(bitmap)) AS part, piece GROUP BY part",
             "SELECT permacode_and(b, bitmap) FROM t, (" + users + ") WHERE kind = 'devices'",
             "SELECT permacode_or((" + users + "), bitmap) FROM t WHERE kind = 'devices'",
             "SELECT permacode_bitmap_agg(id_code) FROM (TABLE users UNION ALL TABLE devices)"),
@@ -83,6 +84,22 @@ class MergeChecks extends Checks {
         .parquet(folder + "/again");
     assertThat(command(0, "decode", "users" + plain.name(), folder + "/again", "--out=-"))
         .contains("ann");
+  }
+
+  @Test
+  void thePartsOfASplitBitmapKeepItsMark(@TempDir Path folder) throws Exception {
+    users()
+        .load(spark.sql("SELECT 'ann' AS id"), "id")
+        .frame()
+        .selectExpr("permacode_bitmap_agg(id_code) AS b")
+        .createOrReplaceTempView("whole");
+    for (String query :
+        List.of(
+            "SELECT piece AS bitmap FROM whole LATERAL VIEW inline(permacode_split(b)) AS part, piece",
+            "SELECT one.bitmap FROM whole LATERAL VIEW explode(permacode_split(b)) AS one")) {
+      spark.sql(query).write().mode("overwrite").parquet(folder + "/parts");
+      assertThat(command(0, "decode", plain.name(), folder + "/parts", "--out=-")).contains("ann");
+    }
   }
 
   @Test

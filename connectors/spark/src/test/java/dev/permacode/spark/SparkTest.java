@@ -89,7 +89,8 @@ class SparkTest {
   static Stream<Driver> withSqlFunctions() {
     return Stream.concat(
         onBothSparks(SqlChecks.class, JoinedFileChecks.class),
-        onBothSparks(CountChecks.class, MergeChecks.class));
+        Stream.concat(
+            onBothSparks(CountChecks.class, MergeChecks.class), onBothSparks(AssignChecks.class)));
   }
 
   @ParameterizedTest
@@ -116,12 +117,14 @@ class SparkTest {
     checkInTheDriver(
         new Driver(spark, scala, List.of(TableChecks.class)),
         List.of(
-            "--driver-class-path", Files.readString(jars),
-            "--conf", "spark.databricks.delta.snapshotPartitions=1",
+            "--driver-class-path",
+            Files.readString(jars),
             "--conf",
-                "spark.sql.catalog.spark_catalog=org.apache.spark.sql.delta.catalog.DeltaCatalog",
+            "spark.databricks.delta.snapshotPartitions=1",
             "--conf",
-                "spark.sql.extensions=io.delta.sql.DeltaSparkSessionExtension,org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"));
+            "spark.sql.catalog.spark_catalog=org.apache.spark.sql.delta.catalog.DeltaCatalog",
+            "--conf",
+            "spark.sql.extensions=io.delta.sql.DeltaSparkSessionExtension,org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"));
   }
 
   @Test

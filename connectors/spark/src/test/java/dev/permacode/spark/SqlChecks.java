@@ -3,6 +3,9 @@ package dev.permacode.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.spark.plan.Catalyst;
 import dev.permacode.testkit.Page;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The functions permacode_*, which the session has from spark.sql.extensions. */
 class SqlChecks extends Checks {
+  /** Few codes in many ranges, so that most cells lack most ranges. One campaign has no user. */
+  private static final String SPARSE =
+      "(SELECT day, campaign, if(campaign = 6 OR pmod(hash(day, code), 3) = 0, null, code) AS code FROM events WHERE code % 5 = 0 OR campaign = 6)";
+
   private List<Row> rows(String query) {
     return spark.sql(query.replace("$AT", "'" + plain.name() + "', 1")).collectAsList();
   }
@@ -281,16 +288,127 @@ class SqlChecks extends Checks {
         "CREATE TEMP VIEW coded AS SELECT campaign, day, permacode_encode(who, $AT) AS code FROM events");
     rows(
         "CREATE TEMP VIEW tables AS SELECT campaign, day, permacode_bitmap_agg(code) AS bitmap FROM coded GROUP BY 1, 2");
-    List<String> queries =
-        Page.read("docs/sql.md")
-            .section("Spark and Trino")
-            .replacing("'user_id', 7", "$AT")
-            .replacing("FROM events", "FROM coded")
-            .examples("sql");
-    assertThat(queries.stream().map(this::sorted))
+    Page page = Page.read("docs/sql.md").replacing("'user_id'", "'" + plain.name() + "'");
+    List<String> byCampaign = sorted("SELECT campaign, count(DISTINCT who) FROM events GROUP BY 1");
+    assertThat(page.section("Spark and Trino").examples("sql").stream().map(this::sorted))
+        .containsExactly(byCampaign);
+
+    assertThat(
+            page
+                .section("Codes in Spark SQL")
+                .replacing("FROM events", "FROM coded")
+                .examples("sql")
+                .stream()
+                .limit(2)
+                .map(this::sorted))
         .containsExactly(
-            sorted("SELECT campaign, count(DISTINCT who) FROM events GROUP BY 1"),
-            sorted("SELECT who, count(*) FROM events GROUP BY 1"));
+            sorted("SELECT who, count(*) FROM events GROUP BY 1"),
+            sorted("SELECT count(*) FROM events WHERE who = 'u7'"));
+  }
+
+  @Test
+  void largeGroupsAreCountedByRangesAsThePageSays() throws Exception {
+    rows(
+        "CREATE TEMP VIEW tables AS SELECT campaign, day, permacode_bitmap_agg(code) AS bitmap FROM "
+            + SPARSE
+            + " GROUP BY 1, 2");
+    List<String> queries = Page.read("docs/sql.md").section("Large groups").examples("sql");
+
+    assertThat(sorted(queries.get(0)))
+        .contains("[6,0]")
+        .isEqualTo(sorted("SELECT campaign, count(DISTINCT code) FROM " + SPARSE + " GROUP BY 1"));
+    assertThat(sorted(queries.get(2)))
+        .doesNotContain("[0]")
+        .isEqualTo(
+            sorted(
+                "SELECT count(*) FROM (SELECT code FROM %1$s WHERE day = 1 AND code > 0 INTERSECT SELECT code FROM %1$s WHERE day = 2)"
+                    .formatted(SPARSE)));
+    assertThat(
+            sorted(
+                """
+                SELECT part, permacode_codes(piece)[0], permacode_count(piece)
+                FROM (SELECT permacode_bitmap_agg(c) AS b FROM VALUES (1L), (67108863L), (67108864L), (4294967295L), (4294967296L) t(c))
+                LATERAL VIEW inline(permacode_split(b)) AS part, piece
+                """))
+        .containsExactly("[0,1,2]", "[1,67108864,1]", "[63,4294967295,1]", "[64,4294967296,1]");
+  }
+
+  @Test
+  void aQueryPinsTheLatestVersionOnce() {
+    plain.load(Strings.of(List.of("ann")));
+    String name = plain.name();
+    rows("CREATE TEMP VIEW found AS SELECT permacode_find('bob', '" + name + "') AS code");
+    Dataset<Row> before = spark.table("found");
+    plain.load(Strings.of(List.of("bob")));
+    assertThat(before.head().isNullAt(0)).isTrue();
+    assertThat(sorted("SELECT * FROM found")).containsExactly("[2]");
+    assertThat(sorted("SELECT permacode_find('bob', '" + name + "', 3 - 2)"))
+        .containsExactly("[null]");
+
+    // Its function is built between those of the two lookups.
+    Catalyst.register(
+        spark,
+        "load_cy",
+        given -> {
+          plain.load(Strings.of(List.of("cy")));
+          return given.get(0);
+        });
+    assertThat(
+            sorted(
+                "SELECT permacode_find('cy', '%1$s') FROM (SELECT load_cy(permacode_find('cy', '%1$s')))"
+                    .formatted(name)))
+        .containsExactly("[null]");
+    assertThat(plain.latest().size()).isEqualTo(3);
+    if (!Catalyst.SPARK_3) {
+      rows("DECLARE VARIABLE pinned = 2");
+      assertThat(sorted("SELECT permacode_encode('bob', '" + name + "', pinned)"))
+          .containsExactly("[2]");
+    }
+  }
+
+  @Test
+  void findGivesNullForAnInvalidIdAndAMiss() {
+    plain.alter(rule -> rule.withKind(ValueKind.INTEGER));
+    plain.load(Strings.of(List.of("7")));
+    String query =
+        "SELECT id, permacode_%s(id, $AT) FROM VALUES ('007'), ('8'), ('undefined') t(id)";
+
+    assertThat(sorted(query.formatted("find")))
+        .containsExactly("[007,1]", "[8,null]", "[undefined,null]");
+    assertThatThrownBy(() -> rows(query.formatted("encode")))
+        .hasStackTraceContaining("permacode_find");
+    assertThat(
+            sorted(
+                "SELECT id FROM range(3) WHERE id IN (permacode_find(7, $AT), permacode_find('x', $AT))"))
+        .containsExactly("[1]");
+  }
+
+  @Test
+  void aConstantsCodePrunesPartitions(@TempDir Path folder) {
+    plain.load(Strings.of(List.of("c1", "c2", "c3")));
+    spark
+        .sql("SELECT id, id % 3 + 1 AS code FROM range(0, 30, 1, 1)")
+        .write()
+        .partitionBy("code")
+        .parquet(folder + "/t");
+    spark.read().parquet(folder + "/t").createOrReplaceTempView("t");
+    spark.conf().set("spark.sql.adaptive.enabled", false);
+    for (String condition :
+        List.of(
+            "= permacode_encode('c1', $AT)",
+            "IN (permacode_find('c' || 2, $AT), permacode_find('none', $AT))")) {
+      Dataset<Row> some =
+          spark.sql(
+              ("SELECT id FROM t WHERE code " + condition)
+                  .replace("$AT", "'" + plain.name() + "'"));
+      assertThat(some.collectAsList()).hasSize(10);
+      assertThat(some.queryExecution().executedPlan().toString())
+          .as(condition)
+          .doesNotContain("PermacodeLookup")
+          .containsPattern("PartitionFilters: \\[[^]]*code");
+    }
+    assertThatThrownBy(() -> rows("SELECT id FROM t WHERE code = permacode_encode('none', $AT)"))
+        .hasStackTraceContaining("permacode_find");
   }
 
   private List<String> sorted(String query) {

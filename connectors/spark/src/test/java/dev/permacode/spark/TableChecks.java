@@ -146,6 +146,29 @@ class TableChecks extends MarkChecks {
   }
 
   @Test
+  void anInsertAssignsCodesInEither() throws Exception {
+    Dataset<Row> ann = ours.selectExpr("'ann' AS id", "id_code");
+    List<String> tables = List.of(iceberg(ann, ann), "delta.`" + delta("events", List.of(ann, ann)) + "`");
+    // The other checks need sessions that lack the extension.
+    SparkSession sql = newlyBegun(SparkSession.builder().withExtensions(new SqlFunctions()));
+    spark.sql("SET").collectAsList().stream()
+        .filter(it -> it.getString(0).startsWith("spark.sql.catalog." + ICEBERG))
+        .forEach(it -> sql.conf().set(it.getString(0), it.getString(1)));
+    for (String table : tables) {
+      long version = plain.latest().version();
+      sql.sql(
+          "INSERT INTO %s SELECT v, permacode_assign(v, '%s') FROM VALUES ('ann'), ('bob'), ('cy') t(v)"
+              .formatted(table, plain.name()));
+      assertCodes(sql.table(table), 5);
+      assertThat(plain.latest().version()).isEqualTo(version + 1);
+    }
+    sql.sql(
+        "CREATE TABLE %s.made AS SELECT 'dan' AS id, permacode_assign('dan', '%s') AS id_code"
+            .formatted(ICEBERG, plain.name()));
+    assertCodes(sql.table(ICEBERG + ".made"), 1);
+  }
+
+  @Test
   void anIcebergTableNeverVouches() throws Exception {
     String table = iceberg(ours, phone());
     assertUnverified(spark.table(table), table);

@@ -12,6 +12,12 @@ public final class Bitmaps {
   /** An engine holds an array in memory whole. */
   private static final int MOST_LISTED = 100_000_000;
 
+  /** So the union of any number of one range's parts takes at most 8 MiB. */
+  private static final int BITS_OF_A_RANGE = 26;
+
+  /** A bitmap's members from {@code number} times 2^26 on, up to the next such code. */
+  public record Part(long number, byte[] bitmap) {}
+
   private Bitmaps() {}
 
   private static byte[] orEmpty(byte @Nullable [] bitmap) {
@@ -32,6 +38,13 @@ public final class Bitmaps {
 
   public static long count(byte @Nullable [] bitmap) {
     return CodeSet.read(orEmpty(bitmap)).count();
+  }
+
+  /** The parts that have members, in rising order. Each keeps the tag. */
+  public static List<Part> split(byte @Nullable [] bitmap) {
+    return CodeSet.read(orEmpty(bitmap)).inRanges(BITS_OF_A_RANGE).entrySet().stream()
+        .map(part -> new Part(part.getKey(), part.getValue().toCell()))
+        .toList();
   }
 
   /** In rising order. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -23,6 +24,9 @@ final class CodeSet implements Serializable {
       (one, other) -> RoaringBitmap.andNot(one, other);
 
   private static final long serialVersionUID = 1L;
+
+  /** No engine has a longer binary value. */
+  private static final int MOST_BYTES = Integer.MAX_VALUE - 64;
 
   private final TreeMap<Long, RoaringBitmap> buckets = new TreeMap<>();
 
@@ -113,14 +117,36 @@ final class CodeSet implements Serializable {
         .toArray();
   }
 
+  /** Its members in each range that has any, by the ranges' numbers. */
+  SortedMap<Long, CodeSet> inRanges(int bits) {
+    SortedMap<Long, CodeSet> parts = new TreeMap<>();
+    buckets.forEach(
+        (high, lows) -> {
+          for (long next = lows.nextValue(0), end; next >= 0; next = nextFrom(lows, end)) {
+            end = ((next >>> bits) + 1) << bits;
+            CodeSet part = new CodeSet(dictionary);
+            part.buckets.put(high, lows.selectRange(next, end));
+            parts.put((high << Integer.SIZE | next) >>> bits, part);
+          }
+        });
+    return parts;
+  }
+
+  private static long nextFrom(RoaringBitmap lows, long from) {
+    return from >>> Integer.SIZE == 0 ? lows.nextValue((int) from) : -1;
+  }
+
   byte[] toCell() {
     long bytes =
         buckets.values().stream()
             .mapToLong(lows -> Integer.BYTES + lows.serializedSizeInBytes())
             .sum();
+    if (bytes > MOST_BYTES) {
+      throw new IllegalArgumentException(
+          "A bitmap would pass 2 GiB. Count so large a group by ranges of codes, with permacode_split: see docs/sql.md.");
+    }
     ByteBuffer out =
-        ByteBuffer.allocate(Math.toIntExact(Long.BYTES + bytes + bytesOfTag()))
-            .order(LITTLE_ENDIAN);
+        ByteBuffer.allocate(Long.BYTES + (int) bytes + bytesOfTag()).order(LITTLE_ENDIAN);
     out.putLong(buckets.size());
     buckets.forEach((high, lows) -> lows.serialize(out.putInt(high.intValue())));
     return DictionaryTag.put(out, dictionary).array();

@@ -76,6 +76,11 @@ final class PluginTest {
           .map(MaterializedRow::getFields)
           .containsExactlyInAnyOrderElementsOf(usersByCampaignInDuckDb());
 
+      String byRanges = page.section("Large groups").examples("sql").get(1);
+      assertThat(trino.execute(DAYS + byRanges).getMaterializedRows())
+          .map(MaterializedRow::getFields)
+          .containsExactlyInAnyOrderElementsOf(usersByCampaignInDuckDb());
+
       // With no ordered aggregate beside them, their states travel between stages.
       String inStages =
           """

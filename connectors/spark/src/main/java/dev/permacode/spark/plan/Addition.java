@@ -2,9 +2,12 @@ package dev.permacode.spark.plan;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Metadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How executors work out a new column from another, a window of rows at a time. Spark takes two
@@ -28,6 +31,11 @@ public interface Addition extends Serializable {
   /** On the driver, before any task starts. It may refuse the column. */
   default Inspection inspect(Provenance column) {
     return new Inspection(this, List.of());
+  }
+
+  /** On the driver: the cell for a constant, in Spark's own form. Empty if only tasks can tell. */
+  default Optional<Literal> ofConstant(@Nullable Object constant) {
+    return Optional.empty();
   }
 
   Worker start(int partition);

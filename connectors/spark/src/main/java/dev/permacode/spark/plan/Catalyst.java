@@ -139,8 +139,11 @@ public final class Catalyst {
   }
 
   static Alias alias(Expression cells, String name, Metadata metadata) {
+    return alias(cells, name, NamedExpression$.MODULE$.newExprId(), metadata);
+  }
+
+  static Alias alias(Expression cells, String name, ExprId id, Metadata metadata) {
     Seq<String> none = seq(List.of());
-    ExprId id = NamedExpression$.MODULE$.newExprId();
     return make(Alias.class, cells, name, id, none, Option.apply(metadata), none);
   }
 
@@ -206,7 +209,7 @@ public final class Catalyst {
     return Catalyst.<SessionState>get(spark, "sessionState").functionRegistry();
   }
 
-  static SparkSessionExtensions extensions(SparkSession spark) {
+  public static SparkSessionExtensions extensions(SparkSession spark) {
     return get(spark, "extensions");
   }
 

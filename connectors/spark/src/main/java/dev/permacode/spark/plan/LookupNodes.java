@@ -5,11 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.Predicate;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
@@ -71,7 +74,20 @@ final class LookupNodes extends Rule<LogicalPlan> {
         return belowItsAggregate(plan, this);
       }
       LogicalPlan node = plan.mapChildren(this::apply);
-      return node instanceof Filter || node instanceof Join ? extract(node) : node;
+      return node instanceof Filter || node instanceof Join
+          ? extract(node.mapExpressions(InConditions::folded))
+          : node;
+    }
+
+    /** A constant's code can prune partitions. It has no mark, so it stays only in comparisons. */
+    private static Expression folded(Expression cells) {
+      if (cells instanceof Lookup lookup && lookup.child().foldable()) {
+        Object constant = lookup.child().eval(InternalRow.empty());
+        return lookup.addition().ofConstant(constant).<Expression>map(it -> it).orElse(lookup);
+      }
+      return cells instanceof Predicate || cells instanceof Cast
+          ? cells.mapChildren(InConditions::folded)
+          : cells;
     }
   }
 

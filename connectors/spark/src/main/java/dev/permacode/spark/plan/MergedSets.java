@@ -49,6 +49,11 @@ public final class MergedSets extends Rule<LogicalPlan> {
         && function.name().equals("permacode_codes");
   }
 
+  static boolean splits(Expression cells) {
+    return cells instanceof UserDefinedExpression function
+        && function.name().equals("permacode_split");
+  }
+
   private static boolean isSparksOwn(Expression cells) {
     return SPARKS.contains(
         cells instanceof StaticInvoke call ? call.functionName() : cells.prettyName());

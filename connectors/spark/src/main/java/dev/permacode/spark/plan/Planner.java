@@ -56,6 +56,9 @@ public final class Planner extends SparkStrategy {
     if (plan instanceof Stashed stashed) {
       return List.of(rowsOf(stashed));
     }
+    if (plan instanceof LoadThenWrite write) {
+      return List.of(new LoadThenWriteExec(write.output(), write.work()));
+    }
     if (plan instanceof Project project
         && project.child() instanceof Stashed stashed
         && stashed.isAtHand()) {

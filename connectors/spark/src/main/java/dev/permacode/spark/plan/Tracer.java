@@ -19,6 +19,9 @@ import org.apache.spark.sql.catalyst.expressions.ConditionalExpression;
 import org.apache.spark.sql.catalyst.expressions.ExplodeBase;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetArrayStructFields;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
+import org.apache.spark.sql.catalyst.expressions.Inline;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
@@ -35,6 +38,7 @@ import org.apache.spark.sql.execution.adaptive.LogicalQueryStage;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.types.AtomicType;
 import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.BooleanType;
 import org.apache.spark.sql.types.DataType;
@@ -302,11 +306,33 @@ final class Tracer {
         Catalyst.<Expression>list(cells, "children").stream()
             .filter(it -> !(it.dataType() instanceof BooleanType))
             .forEach(it -> expression(plan, it, listings));
+      } else if (wholeOf(plan, cells).isPresent()) {
+        expression(plan, wholeOf(plan, cells).get(), listings);
       } else {
         super.expression(plan, cells, listings);
         // The break stays, so these can name the dictionary of a tag, and never verify a code.
         codesBehind(plan, cells).ifPresent(source -> expression(plan, source, listings));
       }
+    }
+
+    /**
+     * The step back from a part of a split bitmap. Any other source of arrays or structs breaks the
+     * path itself.
+     */
+    private Optional<Expression> wholeOf(LogicalPlan plan, Expression cells) {
+      if (cells.dataType() instanceof AtomicType && !(cells.dataType() instanceof BinaryType)) {
+        return Optional.empty();
+      } else if (MergedSets.splits(cells)
+          || cells instanceof GetStructField
+          || cells instanceof GetArrayStructFields) {
+        return Optional.of(Catalyst.<Expression>list(cells, "children").get(0));
+      } else if (plan instanceof Generate generate
+          && (generate.generator() instanceof ExplodeBase || generate.generator() instanceof Inline)
+          && cells instanceof Attribute column
+          && !plan.inputSet().contains(column)) {
+        return Optional.of(Catalyst.<Expression>list(generate.generator(), "children").get(0));
+      }
+      return Optional.empty();
     }
 
     /** What has the same codes in another form: a cast's argument, a bitmap or an array. */

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>permacode-trino</artifactId>
-  <description>The SQL functions on bitmaps, as a plugin for Trino.</description>
+  <description>A plugin for Trino: the SQL functions on bitmaps, and each dictionary as a table.</description>
 
   <properties>
     <trino.version>483</trino.version>
@@ -32,17 +32,10 @@
       <artifactId>permacode-sql</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Only for the tags of cells, which need no library. -->
     <dependency>
       <groupId>dev.permacode</groupId>
-      <artifactId>permacode-core</artifactId>
+      <artifactId>permacode-client-shaded</artifactId>
       <version>${project.version}</version>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.trino</groupId>

@@ -148,7 +148,8 @@ class TableChecks extends MarkChecks {
   @Test
   void anInsertAssignsCodesInEither() throws Exception {
     Dataset<Row> ann = ours.selectExpr("'ann' AS id", "id_code");
-    List<String> tables = List.of(iceberg(ann, ann), "delta.`" + delta("events", List.of(ann, ann)) + "`");
+    List<String> tables =
+        List.of(iceberg(ann, ann), "delta.`" + delta("events", List.of(ann, ann)) + "`");
     // The other checks need sessions that lack the extension.
     SparkSession sql = newlyBegun(SparkSession.builder().withExtensions(new SqlFunctions()));
     spark.sql("SET").collectAsList().stream()

@@ -19,6 +19,11 @@ public final class Positions {
     return version.importOf(code) != null;
   }
 
+  /** Those of the codes that have strings, rising. */
+  public long[] inUse(long[] codes) {
+    return lookups.inUse(version, codes);
+  }
+
   /** Where the strings of these rising codes of the version are stored. */
   public long[] of(long[] codes) {
     return lookups.positionsOf(version, codes, codes.length);

@@ -1,0 +1,228 @@
+package dev.permacode.trino;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.Page;
+import dev.permacode.testkit.TestCluster;
+import io.trino.testing.MaterializedRow;
+import io.trino.testing.QueryRunner;
+import io.trino.testing.StandaloneQueryRunner;
+import io.trino.testing.TestingSession;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The connector, in a whole Trino in this process, beside a real cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class DictionaryTablesTest {
+  private static final int USERS = 50_000;
+
+  /** The ids 0 to 59,999, each twice and with a leading zero, and some that are none. */
+  private static final String EVENTS =
+      """
+      WITH events AS (
+        SELECT '0' || cast((a * 1000 + b) % 60000 AS varchar) AS who
+        FROM unnest(sequence(0, 119)) x(a), unnest(sequence(0, 999)) y(b)
+        UNION ALL VALUES 'undefined', null)
+      """;
+
+  private final TestCluster cluster = TestCluster.of(1);
+  private final Permacode client = Permacode.connect(cluster.address());
+  private final QueryRunner trino =
+      new StandaloneQueryRunner(
+          TestingSession.testSessionBuilder().setCatalog("permacode").setSchema("default").build(),
+          server -> server.addProperty("task.max-index-memory", "2MB"));
+  private final Dictionary users = create("User_Id", "--as", "integer");
+
+  DictionaryTablesTest() throws Exception {}
+
+  private Dictionary create(String name, String... options) throws Exception {
+    cluster
+        .cli(cluster.folder())
+        .run("create", name, "--replicas", 1, "--shards", 4, List.of(options))
+        .succeeded();
+    return client.dictionary(name);
+  }
+
+  @BeforeAll
+  void start() throws Exception {
+    trino.installPlugin(new PermacodePlugin());
+    trino.createCatalog(
+        "permacode",
+        "permacode",
+        Map.of("permacode.cluster", cluster.address(), "permacode.max-scanned-values", "1000"));
+    users.load(Strings.of(IntStream.range(0, USERS).mapToObj(Integer::toString).toList()));
+
+    users.load(Strings.of(List.of("59999")));
+  }
+
+  @AfterAll
+  void stop() throws Exception {
+    try (cluster;
+        client) {
+      trino.close();
+    }
+  }
+
+  private List<String> rows(String query) {
+    return trino.execute(query).getMaterializedRows().stream()
+        .map(MaterializedRow::getFields)
+        .map(Object::toString)
+        .sorted()
+        .toList();
+  }
+
+  private long codeOf(String id) {
+    return users.latest().encode(Strings.of(List.of(id))).get(0);
+  }
+
+  @Test
+  void aJoinLooksUpEveryRowOfADictionaryThatIsTooLargeToScan() {
+    String join =
+        EVENTS
+            + "SELECT e.who, d.code, d.value FROM events e LEFT JOIN user_id d ON d.spelling = e.who";
+    List<MaterializedRow> found = trino.execute(join).getMaterializedRows();
+
+    Codes codes =
+        users.latest().find(Strings.of(found.stream().map(it -> (String) it.getField(0)).toList()));
+    assertThat(found).hasSize(120_002);
+    for (int row = 0; row < found.size(); row++) {
+      List<Object> cells = found.get(row).getFields();
+      assertThat(cells.get(1)).isEqualTo(codes.has(row) ? codes.get(row) : null);
+      assertThat(cells.get(2))
+          .isEqualTo(codes.has(row) ? ((String) cells.get(0)).substring(1) : null);
+    }
+    assertThat(
+            rows(
+                EVENTS
+                    + "SELECT count(*), count(DISTINCT back.value) FROM events e JOIN user_id d ON d.value = substr(e.who, 2) JOIN user_id back ON back.code = d.code"))
+        .containsExactly("[%d, %d]".formatted(2 * USERS + 2, USERS + 1));
+  }
+
+  @Test
+  void aVersionSeesNothingLater() throws Exception {
+    String query = Page.read("docs/sql.md").section("Dictionaries in Trino").examples("sql").get(1);
+
+    assertThat(rows("WITH events(who) AS (VALUES '007', '59999') " + query))
+        .containsExactly("[007, " + codeOf("7") + "]", "[59999, null]");
+    assertThatThrownBy(() -> rows("SELECT * FROM user_id FOR VERSION AS OF 99 LIMIT 1"))
+        .hasMessageContaining("99");
+    assertThatThrownBy(() -> rows("SELECT * FROM user_id FOR TIMESTAMP AS OF DATE '2020-01-01'"))
+        .hasMessageContaining("by its number");
+  }
+
+  @Test
+  void conditionsAreLookupsAndOtherUsesAreRefusedScans() {
+    assertThat(rows("SELECT code FROM user_id WHERE value = '7'"))
+        .containsExactly("[" + codeOf("7") + "]");
+    assertThat(
+            rows("SELECT spelling, value FROM user_id WHERE spelling IN ('+7', '07', 'x', '-1')"))
+        .containsExactly("[+7, 7]", "[07, 7]");
+    assertThat(
+            rows(
+                "SELECT count(value) FROM user_id WHERE code BETWEEN -5 AND 2000 OR code = 1000000"))
+        .containsExactly("[2000]");
+    assertThat(rows("SELECT * FROM user_id LIMIT 3")).hasSize(3);
+    assertThat(rows("SHOW TABLES")).contains("[user_id]");
+
+    for (String scan :
+        List.of(
+            "SELECT count(*) FROM user_id",
+            "SELECT * FROM user_id WHERE value LIKE '%7' LIMIT 3",
+            EVENTS
+                + "SELECT count(d.code) FROM events e JOIN user_id d ON lower(d.value) = e.who")) {
+      assertThatThrownBy(() -> rows(scan), scan)
+          .hasMessageContaining("would read all 50,001 values");
+    }
+    assertThatThrownBy(() -> rows("SELECT code FROM user_id WHERE value = '007'"))
+        .hasMessageContaining("another spelling");
+    assertThatThrownBy(() -> rows("SELECT spelling FROM user_id WHERE code = 1"))
+        .hasMessageContaining("only be looked up");
+  }
+
+  @Test
+  void aScanHasImportedErasedAndBinaryValues(@TempDir Path folder) throws Exception {
+    Dictionary odd = create("odd");
+    Cli cli = cluster.cli(folder);
+    Files.writeString(folder.resolve("pairs.csv"), "value,code\nann,2\nbob,5\ncy,9\n");
+    cli.run("import", "odd", "pairs.csv", "--allow-gaps").succeeded();
+    client.resume("odd");
+    odd.latest().erase(new Codes(new long[] {5})).awaitHidden();
+
+    assertThat(rows("SELECT * FROM odd")).containsExactly("[ann, 2]", "[cy, 9]", "[null, 5]");
+    assertThat(rows("SELECT code FROM odd WHERE value IS NULL OR value = 'cy'"))
+        .containsExactly("[5]", "[9]");
+    assertThat(rows("SELECT n, d.value FROM unnest(sequence(0, 12)) t(n) JOIN odd d ON d.code = n"))
+        .containsExactly("[2, ann]", "[5, null]", "[9, cy]");
+    assertThat(
+            rows(
+                "SELECT count(*) FROM (VALUES ('ann', 2), ('ann', 3)) t(v, c) JOIN odd d ON d.value = v AND d.code = c"))
+        .containsExactly("[1]");
+
+    Strings notText = new Strings();
+    notText.add(new byte[] {-1}, 0, 1);
+    odd.load(notText);
+    assertThatThrownBy(() -> rows("SELECT * FROM odd")).hasMessageContaining("not UTF-8");
+    assertThat(rows("SELECT to_hex(bytes) FROM odd WHERE code = 10")).containsExactly("[FF]");
+  }
+
+  @Test
+  void theCommandsTablesAreCountedUnderTheirLabels(@TempDir Path folder) throws Exception {
+    Cli cli = cluster.cli(folder);
+    create("campaign");
+    create("viewer");
+    Files.writeString(
+        folder.resolve("rows.csv"), "campaign,user\nmail,ann\nmail,bob\nvideo,ann\nmail,ann\n");
+    cli.run("load", "viewer", "rows.csv", "--column", "user", "--out", "half").succeeded();
+    cli.run("load", "campaign", "half", "--column", "campaign", "--out", "coded").succeeded();
+    cli.run(
+            "bitmap",
+            "coded",
+            "--column",
+            "user_code",
+            "--by",
+            "campaign_code",
+            "--table",
+            "--out",
+            "t")
+        .succeeded();
+    List<String> cells = new ArrayList<>();
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement();
+        ResultSet table =
+            statement.executeQuery(
+                "SELECT campaign_code, hex(bitmap) FROM '" + folder + "/t/*.parquet'")) {
+      while (table.next()) {
+        cells.add("('%s', X'%s')".formatted(table.getString(1), table.getString(2)));
+      }
+    }
+    String query =
+        Page.read("docs/sql.md").section("Dictionaries in Trino").examples("sql").getFirst();
+
+    assertThat(
+            rows(
+                "WITH tables(campaign_code, bitmap) AS (VALUES "
+                    + String.join(", ", cells)
+                    + ") "
+                    + query))
+        .containsExactly("[mail, 2]", "[video, 1]");
+  }
+}

@@ -15,6 +15,7 @@ import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Settlement;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Tree;
@@ -146,7 +147,8 @@ class SeenVersionsTest {
                   new int[0],
                   false,
                   false,
-                  0));
+                  0,
+                  Settlement.NONE));
           return heeded.isDone();
         });
 

@@ -63,6 +63,7 @@ class PlantedBugTest {
             LogPlants.ALL,
             HealingPlants.ALL,
             ErasurePlants.ALL,
+            FencePlants.ALL,
             WitnessPlants.ALL)
         .flatMap(List::stream)
         .flatMap(PlantedBugTest::withStorms)

@@ -11,7 +11,7 @@ import dev.permacode.server.catalog.Catalog;
 import java.util.Optional;
 
 /** Takes an operator's word that a worker or a node is to leave. */
-public final class Drains {
+final class Drains {
   private final Office office;
   private final Catalog catalog;
   private final WorkerList workers;
@@ -28,16 +28,18 @@ public final class Drains {
     this.draining = new Permits(office.scheduler, 1);
   }
 
-  public void drain(Address address) {
+  /** Returns false for a worker, which stores nothing. */
+  boolean drain(Address address) {
     office.barrier();
     if (workers.drain(address)) {
-      return;
+      return false;
     }
     seats.refuseIfOnlyVoter(address);
     if (catalog.memberAt(address).isPresent() || !office.consensus.voters().contains(address)) {
       draining.run(() -> drainMember(address));
     }
     Proposed.run(() -> seats.vacate(address));
+    return true;
   }
 
   private void drainMember(Address address) {

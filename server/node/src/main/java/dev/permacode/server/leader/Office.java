@@ -16,6 +16,7 @@ import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.DoubleAdder;
@@ -44,6 +45,7 @@ final class Office {
   private final DoubleAdder stagingShares = new DoubleAdder();
   private final Deadline settling;
   private volatile boolean left;
+  private volatile Optional<CatalogMoment> witnessed = Optional.empty();
 
   Office(
       Scheduler scheduler,
@@ -72,6 +74,15 @@ final class Office {
   /** Whether nodes that waited for a leader may have yet to join. */
   boolean isNew() {
     return !settling.passed();
+  }
+
+  /** The last moment that this leader has put in the witness. */
+  Optional<CatalogMoment> witnessed() {
+    return witnessed;
+  }
+
+  void noteWitnessed(CatalogMoment moment) {
+    witnessed = Optional.of(moment);
   }
 
   void leave() {

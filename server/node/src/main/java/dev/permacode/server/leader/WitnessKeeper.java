@@ -27,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -57,6 +58,11 @@ final class WitnessKeeper {
   private final WitnessRound round;
   private final Signal news;
   private final AtomicLong requests = new AtomicLong(1);
+
+  /** The last entry of the log that a request has waited for the witness to have. */
+  private final AtomicLong awaitedIndex = new AtomicLong();
+
+  private final Pulses pulses;
   private volatile Outcome last = new Outcome(0, WitnessState.DOWN, "");
 
   /** Passes once no round has succeeded for long, though they were due. */
@@ -71,22 +77,20 @@ final class WitnessKeeper {
   /** Until then the last round, a slow one, does for a check that can't wait for its own. */
   private volatile Optional<Deadline> standsIn = Optional.empty();
 
-  /** How many dictionaries had been dropped when the last round began that succeeded. */
-  private volatile int dropsRecorded;
-
   /** What the witness is known to have. Empty until it has vouched for this leader's catalog. */
   private volatile Optional<Map<Long, Reached>> records = Optional.empty();
 
   /** The last note that was proposed to the catalog. */
   private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
-  WitnessKeeper(Office office, Sightings sightings, Witness witness) {
+  WitnessKeeper(Office office, Pulses pulses, Witness witness) {
+    this.pulses = pulses;
     this.office = office;
     this.catalog = office.catalog;
 
     this.witness = witness;
     this.standing = new Standing(catalog);
-    this.round = new WitnessRound(office, sightings, witness);
+    this.round = new WitnessRound(office, pulses.sightings, witness);
     this.news = new Signal(office.scheduler);
   }
 
@@ -105,15 +109,19 @@ final class WitnessKeeper {
 
   private boolean isBehind() {
     return last.state() == WitnessState.UP
-        && (dropsRecorded < catalog.topology().dropped().size()
+        && (!hasRecorded(it -> it.at().index() >= awaitedIndex.get() && !it.isOutdatedIn(catalog))
             || !standing.reach(records.orElse(Map.of()), standing.ofAll()));
+  }
+
+  private boolean hasRecorded(Predicate<CatalogMoment> test) {
+    return office.witnessed().filter(test).isPresent();
   }
 
   private void serve(long request) {
     away = away.or(() -> Optional.of(new Deadline(office.scheduler, UNTIL_ALL_KNOW)));
     roundDue = Optional.of(new Deadline(office.scheduler, PATIENCE.plus(slack)));
     long start = office.scheduler.nanoTime();
-    int drops = catalog.topology().dropped().size();
+    CatalogMoment moment = CatalogMoment.now(office);
     try {
       boolean vouches =
           round.run(
@@ -121,7 +129,7 @@ final class WitnessKeeper {
                 noteInCatalog(held.values());
 
                 records = Optional.of(held);
-                dropsRecorded = drops;
+                noteWitnessed(moment);
                 noteTimeOfRound(office.scheduler.since(start));
                 away = Optional.empty();
                 end(new Outcome(request, WitnessState.UP, ""));
@@ -133,6 +141,15 @@ final class WitnessKeeper {
       end(new Outcome(request, WitnessState.DOWN, "Loads wait for the witness. " + e.getMessage()));
     } finally {
       roundDue = Optional.empty();
+    }
+  }
+
+  private void noteWitnessed(CatalogMoment moment) {
+    boolean hasNewTopology =
+        !hasRecorded(it -> it.topology().revision() == moment.topology().revision());
+    office.noteWitnessed(moment);
+    if (hasNewTopology) {
+      pulses.hurry();
     }
   }
 
@@ -327,7 +344,19 @@ final class WitnessKeeper {
   /** Returns once no drop of a dictionary that was open can be lost unnoticed. */
   void requireRecordOfDrops() {
     int drops = catalog.topology().dropped().size();
-    require(() -> dropsRecorded >= drops);
+    require(() -> hasRecorded(it -> it.topology().dropped().size() >= drops));
+  }
+
+  /** Returns once nothing that is committed by now can be lost without an operator's word. */
+  void requireRecordOfAll() {
+    long index = office.consensus.committed().index();
+    awaitedIndex.accumulateAndGet(index, Math::max);
+    require(() -> hasRecorded(it -> it.at().index() >= index));
+  }
+
+  /** Returns once no other node can be given that id. */
+  void requireRecordOfMember(int id) {
+    require(() -> hasRecorded(it -> it.topology().members().size() > id));
   }
 
   /** The newest version that anyone may have been told of, if that is not this head. */

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +60,12 @@ final class Departures {
   void settle(Progress progress, boolean needsRoom) {
     Head head = progress.head();
     // A proof of the surviving versions says nothing of the later ones, which may yet return.
-    boolean mayRelease = !progress.mayLackHistory() && !shards.hasSeenMoreThanCatalog();
+    Membership membership = shards.machine.membership();
+    Topology placement = membership.topology();
+    boolean mayRelease =
+        !progress.mayLackHistory()
+            && !shards.hasSeenMoreThanCatalog()
+            && membership.isWitnessed(placement);
     List<Integer> toRelease = mayRelease ? worthReleasing(needsRoom) : List.of();
     Set<Integer> proved = new TreeSet<>();
     Layout layout = shards.layout();
@@ -70,7 +76,7 @@ final class Departures {
       int[] its = Arrays.stream(layout.shardsOf(node)).filter(lacked::contains).toArray();
       if (its.length > 0) {
         NodeRequest.Prove prove = new NodeRequest.Prove(shards.spec.id(), head, its);
-        calls.put(node, shards.machine.membership().call(node, prove));
+        calls.put(node, membership.call(node, prove));
       }
     }
     calls.forEach(
@@ -81,7 +87,8 @@ final class Departures {
               proved.add(shard);
               if (toRelease.contains(shard)
                   && shards.holdings.departed().contains(shard)
-                  && others.hasOnDisk(node, shard)) {
+                  && others.hasOnDisk(node, shard)
+                  && membership.topology().revision() == placement.revision()) {
                 shards.holdings.release(shard);
               }
             }

@@ -3,6 +3,7 @@ package dev.permacode.server.replica;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
 import dev.permacode.storage.Ballast;
 import java.util.Arrays;
 import java.util.Optional;
@@ -15,6 +16,7 @@ final class Room {
   private final Shards shards;
   private final Repairs ofHeld;
   private final Progress progress;
+  private final Topology placement;
   private final Layout layout;
   private final Ballast ballast;
   private final OtherCopies others;
@@ -23,7 +25,8 @@ final class Room {
     this.shards = shards;
     this.ofHeld = ofHeld;
     this.progress = progress;
-    this.layout = shards.layout();
+    this.placement = shards.machine.membership().topology();
+    this.layout = placement.layout(shards.spec.id());
     this.others = new OtherCopies(shards, progress.head());
     this.ballast = shards.holdings.ballast(progress);
   }
@@ -68,8 +71,11 @@ final class Room {
     return !progress.mayLackHistory() && !shards.hasSeenMoreThanCatalog();
   }
 
+  /** The placement says who the others are, so the witness must have it. */
   private boolean areVerified(Set<Integer> wanted) {
-    return othersPass(wanted, others::has) && othersPass(wanted, others::verifies);
+    return shards.machine.membership().isWitnessed(placement)
+        && othersPass(wanted, others::has)
+        && othersPass(wanted, others::verifies);
   }
 
   /** Whether each shard passes on a majority without this node, or of two replicas on the other. */

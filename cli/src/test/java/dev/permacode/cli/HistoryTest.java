@@ -10,8 +10,6 @@ import dev.permacode.testkit.Cli.Result;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** An operator meets lost history, and does as the messages and docs/history.md say. */
@@ -40,10 +38,11 @@ final class HistoryTest extends Workbench {
 
     run("load", write("next.txt", "fay\ngus\ncat\n"))
         .failed(1, "may have lost its newest versions", "--after CODE", "for good");
-    Result read = run("decode", "coded/first", "--version", 1, "--out", "early");
-    Matcher advice = Pattern.compile("'permacode (give-up [^']+)'").matcher(read.failed(1).err());
-    assertThat(advice.find()).as(read.err()).isTrue();
-    cli.run((Object[]) advice.group(1).split(" "));
+    run("decode", "coded/first", "--version", 1, "--out", "early")
+        .failed(1, "may have lost its newest versions");
+    List<String> nodes = List.of(cluster.address().split(","));
+    cli.run("resume", "--nothing-lost", "--without", nodes.get(1) + "," + nodes.get(2))
+        .failed(1, "Something is lost");
     run("decode", "coded/first", "--version", 1, "--out", "back").succeeded();
     assertThat(lines("back/first.txt")).containsExactly("ann", "bob");
   }

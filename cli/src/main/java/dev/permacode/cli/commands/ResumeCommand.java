@@ -2,9 +2,11 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.pipeline.support.UsageException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -51,6 +53,15 @@ final class ResumeCommand extends ClientCommand {
           "With DICT: go on though a lost erasure has no list in the witness. You must then repeat it.")
   boolean eraseAgain;
 
+  @Option(
+      names = "--without",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      converter = ListedAddress.class,
+      description =
+          "With no leader: go on without these voters, which are gone for good. 'status' names them.")
+  List<Address> without = new ArrayList<>();
+
   record Report(String dictionary, long version, long retired, long size, boolean held) {}
 
   @Override
@@ -69,6 +80,9 @@ final class ResumeCommand extends ClientCommand {
 
   @Override
   void run(Permacode permacode) {
+    if (!without.isEmpty()) {
+      permacode.allowResumeWithout(without.toArray(Address[]::new));
+    }
     if (name != null && after != null) {
       String dictionary = name;
       long code = after;

@@ -3,6 +3,7 @@ package dev.permacode.cli.local;
 import dev.permacode.server.witness.LocationStore;
 import dev.permacode.server.witness.WitnessStore;
 import dev.permacode.store.LocalFile;
+import dev.permacode.store.SwapFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -77,13 +78,32 @@ final class SeedFolders implements WitnessStore {
   }
 
   @Override
-  public void create(String name, byte[] bytes) {
-    own.create(name, bytes);
+  public boolean create(String name, byte[] bytes) {
+    return own.create(name, bytes);
   }
 
   @Override
   public void delete(String name) {
     all.values().stream().map(part).forEach(it -> it.delete(name));
+  }
+
+  @Override
+  public Optional<SwapFile.Revision> readRevision(String name) {
+    return holderOf(name).readRevision(name);
+  }
+
+  @Override
+  public Optional<String> swap(String name, Optional<String> tag, byte[] bytes) {
+    return holderOf(name).swap(name, tag, bytes);
+  }
+
+  /** A record stays in the folder in which it was made. */
+  private WitnessStore holderOf(String name) {
+    return all.values().stream()
+        .map(part)
+        .filter(it -> it.names().contains(name))
+        .findFirst()
+        .orElse(own);
   }
 
   @Override

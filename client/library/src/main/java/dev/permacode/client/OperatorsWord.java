@@ -2,7 +2,6 @@ package dev.permacode.client;
 
 import dev.permacode.client.routing.ClientContext;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
@@ -18,7 +17,7 @@ import java.util.function.Function;
  * and heeds the word only once it carries that. So a copy that arrives late does nothing.
  */
 final class OperatorsWord {
-  /** Time for every waiting voter to be asked, and for an election. */
+  /** Time for every waiting voter to be asked. */
   private static final Duration TO_SETTLE = Duration.ofSeconds(6);
 
   private final ClientContext context;
@@ -41,33 +40,18 @@ final class OperatorsWord {
     return answer;
   }
 
-  /** Returns whether a leader followed. It throws if there is none, and nobody took the word. */
-  boolean giveUntilTaken() {
-    if (!wantsToken(deadline.left())) {
-      return true;
-    }
+  /**
+   * Returns once every node without a leader has had time to take it. It throws if none answers.
+   */
+  void giveToAllThatWait() {
+    Reply.Heeded answer = give(context.catalog(), deadline.left());
     try {
-      while (wantsToken(Collections.min(List.of(TO_SETTLE, deadline.left())))) {}
-      return true;
-    } catch (PermacodeException stillWaiting) {
-      stillWaiting.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
-      return false;
+      while (answer.token() != 0) {
+        answer = give(context.catalog(), Collections.min(List.of(TO_SETTLE, deadline.left())));
+      }
+    } catch (PermacodeException allHaveIt) {
+      allHaveIt.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
     }
-  }
-
-  /** For a node that waits although there is a leader, which would otherwise be asked first. */
-  void giveTo(Address node) {
-    CatalogClient nodeFirst =
-        new CatalogClient(context.scheduler(), context.transport(), List.of(node));
-    while (wantsToken(nodeFirst, deadline.left())) {}
-  }
-
-  private boolean wantsToken(Duration timeout) {
-    return wantsToken(context.catalog(), timeout);
-  }
-
-  private boolean wantsToken(CatalogClient catalog, Duration timeout) {
-    return give(catalog, timeout).token() != 0;
   }
 
   private Reply.Heeded give(CatalogClient catalog, Duration timeout) {

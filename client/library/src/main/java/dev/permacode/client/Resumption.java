@@ -33,6 +33,18 @@ final class Resumption {
     requireAboveAllSeen(context.ask(word));
   }
 
+  /** Returns once the catalog has a leader, to which the rest is left. */
+  void goOnWithoutLostVoters() {
+    Deadline deadline = context.newDeadline();
+    for (Reply.Resumed answer = context.ask(word);
+        answer.givesUpVoters();
+        answer = context.ask(word.withToken(answer.token()))) {
+      if (deadline.passed()) {
+        throw PermacodeException.unavailable("The catalog keeps changing. Try again.");
+      }
+    }
+  }
+
   Version run() {
     Deadline deadline = context.newDeadline();
     Reply.Resumed answer = Reply.Resumed.askAgainWith(0);

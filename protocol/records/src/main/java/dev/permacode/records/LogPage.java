@@ -26,8 +26,7 @@ public record LogPage(
    *
    * @param born when this very file was made, or 0
    * @param copied whether it comes from a copy, and has not caught up since
-   * @param formerId the id under which the roster names it, if it is being taken back in after a
-   *     move
+   * @param formerId written up to format 5, and no longer read
    */
   public record Head(
       @Tag(1) Peer owner,

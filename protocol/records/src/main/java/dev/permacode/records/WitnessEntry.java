@@ -4,13 +4,13 @@ import dev.permacode.core.wire.Tag;
 import java.util.List;
 
 /**
- * One file of a cluster's witness: how far each dictionary had come. What format 5 adds is
- * skippable, since a cluster of an earlier release may share the witness.
+ * How far each dictionary of a cluster had come: part of its {@link WitnessRecord}, and up to
+ * format 5 a file of its own.
  *
  * @param lost what earlier entries said, and the catalog lacks or has forked from. It is carried on
  *     until an operator has given it up.
  * @param apart relatives that format 4 set apart, and the ids of their entries. No more are added.
- * @param replaces the ids of the entries that its writer had just listed
+ * @param replaces in format 5, the ids of the entries that its writer had just listed
  * @param deleted the ids of some entries that had been deleted before that listing
  */
 public record WitnessEntry(
@@ -21,10 +21,6 @@ public record WitnessEntry(
     @Tag(Tag.SKIPPABLE + 1) long[] deleted) {
   public WitnessEntry(List<Reached> dictionaries, List<Reached> lost, long[] apart) {
     this(dictionaries, lost, apart, new long[0], new long[0]);
-  }
-
-  public WitnessEntry after(long[] listed, long[] deletedBefore) {
-    return new WitnessEntry(dictionaries, lost, apart, listed, deletedBefore);
   }
 
   /**
@@ -39,7 +35,7 @@ public record WitnessEntry(
    * @param isFreshRestore whether it came from a backup, and has not been resumed since
    * @param lastErasure the newest version that erased values, or 0
    * @param erasedMillis as in a {@link RuleRecord}
-   * @param turn of its last resume, among those of its origin in other clusters
+   * @param turn the number of the owner file that its last resume made, or 0
    * @param lastList the id of the last erasure's {@link ErasureList}, or 0. A witness that lacks it
    *     has yet to be filled.
    */

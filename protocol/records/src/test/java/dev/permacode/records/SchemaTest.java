@@ -27,6 +27,8 @@ class SchemaTest {
           SeenVersionsRecord.class,
           MilestoneRecord.class,
           WitnessEntry.class,
+          WitnessRecord.class,
+          WitnessRecord.Owner.class,
           ErasureList.class,
           BackupManifest.class,
           BackupManifest.Page.class,

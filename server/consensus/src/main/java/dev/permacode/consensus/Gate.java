@@ -2,6 +2,7 @@ package dev.permacode.consensus;
 
 import dev.permacode.core.wire.Tag;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every vote or acknowledgement that it has forgotten went to another voter, whose term and log
  * still show it. So it hears from them all, and then acts as though it had voted in their highest
- * term and held their best log.
+ * term and held their best log. If some are silent, a fence in the witness stands in for them: see
+ * {@link Fencing}.
  */
 final class Gate {
   /** How far a voter has come. */
@@ -24,7 +26,24 @@ final class Gate {
     PASSED
   }
 
+  /**
+   * What this run has learnt from the witness.
+   *
+   * @param mark by its last look
+   * @param isMissing whether that look found no record
+   * @param fence one is enough for a run, since it is later than all that the run may have
+   *     forgotten
+   */
+  record Witnessed(Optional<Register.Mark> mark, boolean isMissing, Optional<Register.Mark> fence) {
+    static final Witnessed NOTHING = new Witnessed(Optional.empty(), false, Optional.empty());
+
+    boolean isFenced() {
+      return fence.isPresent();
+    }
+  }
+
   private Stage stage;
+  private Witnessed witnessed = Witnessed.NOTHING;
   private Position floor = Position.NONE;
   private @Nullable Map<Long, Long> earlierBoots;
 
@@ -61,6 +80,19 @@ final class Gate {
     }
     stage = Stage.OPEN;
     return true;
+  }
+
+  Witnessed witnessed() {
+    return witnessed;
+  }
+
+  void noteRecord(Optional<Register.Mark> mark, boolean isOwnFence) {
+    witnessed = new Witnessed(mark, mark.isEmpty(), isOwnFence ? mark : witnessed.fence);
+  }
+
+  /** A leader moves the record on. */
+  void forgetRecord() {
+    witnessed = new Witnessed(Optional.empty(), false, witnessed.fence);
   }
 
   void missedSomeone() {

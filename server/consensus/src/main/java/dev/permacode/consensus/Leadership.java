@@ -31,6 +31,8 @@ final class Leadership {
 
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private long waitingBytes;
+  private long witnessedIndex;
+  private long indexToWitness;
   private int handovers;
   private boolean ended;
 
@@ -70,6 +72,22 @@ final class Leadership {
   /** Whether it has applied all that earlier leaders committed. */
   boolean isReady() {
     return voter.read(() -> !ended && applier.applied().index() >= firstIndex);
+  }
+
+  long indexToWitness() {
+    return voter.read(() -> indexToWitness);
+  }
+
+  void noteWitnessed(Position at) {
+    if (at.term() == term) {
+      voter.change(() -> witnessedIndex = Math.max(witnessedIndex, at.index()));
+    }
+  }
+
+  /** Returns whether the witness has the entry, or gets it in that time. */
+  boolean awaitWitnessed(long index, Duration timeout) {
+    voter.change(() -> indexToWitness = index);
+    return voter.await(() -> witnessedIndex >= index || ended, timeout) && isHeld();
   }
 
   List<Follower> followers() {

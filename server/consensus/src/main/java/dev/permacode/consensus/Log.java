@@ -180,6 +180,21 @@ final class Log {
     savedIndex = Math.min(savedIndex, index);
   }
 
+  /** Keeps only what the other log has too, committed or not. */
+  void takeBackAllBut(Terms other) {
+    long index = lastIndex();
+    while (index >= snapshot.at().index() && !other.mayHold(position(index))) {
+      index--;
+    }
+    if (index < snapshot.at().index()) {
+      restartFrom(Snapshot.NONE, List.of());
+    } else {
+      cutAfter(index);
+      commit = Math.min(commit, index);
+      askForNewFile();
+    }
+  }
+
   /** It is saved when that is convenient, since nothing but pinned reads rests on it. */
   void commitThrough(long index) {
     commit = Math.max(commit, index);

@@ -47,7 +47,7 @@ final class LogPages {
             snapshot.checksum()),
         born,
         owner.copied(),
-        owner.formerId());
+        0);
   }
 
   private static LogPage.Roster stored(Roster roster) {
@@ -71,8 +71,7 @@ final class LogPages {
             head.cluster(),
             head.owner().address().toAddress(),
             head.seeds().stream().map(StoredAddress::toAddress).toList(),
-            head.copied() || (head.born() != 0 && !fileWasBornAt.test(head.born())),
-            head.formerId()),
+            head.copied() || (head.born() != 0 && !fileWasBornAt.test(head.born()))),
         new Snapshot(
             new Position(snapshot.term(), snapshot.index()),
             roster(snapshot.roster()),

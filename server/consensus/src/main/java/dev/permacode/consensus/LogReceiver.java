@@ -71,10 +71,17 @@ final class LogReceiver {
     if (index > log.commit()) {
       return;
     }
+    boolean mayYetResign =
+        overruledInTerm != log.term()
+            || voter.scheduler.since(overruledAtNanos).compareTo(TO_RESIGN) <= 0;
     if (overruledInTerm != log.term()) {
       overruledInTerm = log.term();
       overruledAtNanos = voter.scheduler.nanoTime();
-    } else if (voter.scheduler.since(overruledAtNanos).compareTo(TO_RESIGN) > 0) {
+    } else if (!mayYetResign
+        && Register.fencesBefore(log.term()) > Register.fencesBefore(log.last().term())) {
+      // A fence may have left its tail behind, which its gate will find out.
+      voter.shutGate();
+    } else if (!mayYetResign) {
       LOG.log(Level.ERROR, "The leader overrules entry " + index + ", which was committed.");
       voter.stop(
           "This catalog voter stopped, because it holds committed changes that the leader lacks."

@@ -11,24 +11,18 @@ import java.util.List;
  *
  * @param cluster 0 for a blank node, which has not been enlisted
  * @param copied whether its file was a copy at some start, and it has not caught up since
- * @param formerId that of the log which it gave up when it was last enlisted, or 0
  */
-record Owner(
-    long id, long cluster, Address address, List<Address> seeds, boolean copied, long formerId) {
+record Owner(long id, long cluster, Address address, List<Address> seeds, boolean copied) {
   Owner(long id, long cluster, Address address, List<Address> seeds) {
-    this(id, cluster, address, seeds, false, 0);
+    this(id, cluster, address, seeds, false);
   }
 
   Owner at(long newCluster, Setup place) {
-    return new Owner(id, newCluster, place.self(), place.seeds(), copied, formerId);
+    return new Owner(id, newCluster, place.self(), place.seeds(), copied);
   }
 
   Owner withCopied(boolean isCopy) {
-    return new Owner(id, cluster, address, seeds, isCopy, formerId);
-  }
-
-  Owner succeeding(long oldId) {
-    return new Owner(id, cluster, address, seeds, copied, oldId);
+    return new Owner(id, cluster, address, seeds, isCopy);
   }
 
   /**

@@ -9,7 +9,7 @@ import java.util.Set;
  * How a node takes part in the catalog's log.
  *
  * @param seeds the first voters, in the same order on every node; {@code self} need not be one
- * @param allNodes every node that the cluster has or has had, if that is known; otherwise empty
+ * @param allNodes every node of the cluster, if one command starts them all; otherwise empty
  * @param isNew whether the node has never been in a cluster, and so may help to found one
  * @param snapshotEveryEntries how many entries may follow a snapshot before the next is taken
  * @param snapshotEveryBytes the same for their size. Up to twice as much is held in memory.

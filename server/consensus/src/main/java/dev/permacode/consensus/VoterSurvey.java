@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One round of asking nodes how far their logs are, and who the voters are by the answers. */
 final class VoterSurvey {
@@ -35,8 +36,8 @@ final class VoterSurvey {
       Reply.Status own,
       Map<Address, Reply.Status> answers,
       Map<Address, String> failures,
-      Absences.Word word,
-      List<Address> allNodes) {
+      List<Address> gone,
+      Gate.Witnessed witnessed) {
     this.own = own;
     this.answers = new LinkedHashMap<>(answers);
     this.failures = new LinkedHashMap<>(failures);
@@ -65,7 +66,7 @@ final class VoterSurvey {
         found.put(status.id(), status);
       }
     }
-    this.absences = new Absences(this, word, allNodes);
+    this.absences = new Absences(this, gone, witnessed);
   }
 
   /** A log of another history has no say while it is shut, and this one is running. */
@@ -207,6 +208,17 @@ final class VoterSurvey {
         && others == voters.size() - 1;
   }
 
+  /** Whether a voter that its fence did without has since had a late letter from a dead run. */
+  boolean showsDeadRun() {
+    return own.stage() != Gate.Stage.SHUT
+        && unawareOfThisRun().stream().anyMatch(it -> it.askersRun() != it.boot());
+  }
+
+  /** The logs of this cluster that have forked from this one, even those that have no say. */
+  Stream<Reply.Status> forkedFromOwn() {
+    return answers().stream().filter(it -> it.cluster() == cluster && it.hasForkedFrom(own));
+  }
+
   /**
    * Whether this log has only passed for part of a copied cluster: it has yet to take part in that,
    * and the cluster that wrote it runs at one of its seeds.
@@ -291,7 +303,8 @@ final class VoterSurvey {
 
   /** The best log of those that can stand for election. The others' entries have never counted. */
   Position floor() {
-    return bestOf(found().stream().filter(it -> it.roster().givesVoteTo(it.id())).toList())
+    return bestOf(
+            absences.atHome().stream().filter(it -> it.roster().givesVoteTo(it.id())).toList())
         .map(Reply.Status::last)
         .orElse(Position.NONE);
   }

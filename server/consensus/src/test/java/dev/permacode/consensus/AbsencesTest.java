@@ -21,7 +21,7 @@ class AbsencesTest {
       Roster.of(CLUSTER, List.of(new Peer(1, FIRST), new Peer(3, SECOND), new Peer(5, THIRD)));
   private static final Position LAST = new Position(1, 1);
 
-  private static Reply.Status status(Peer peer, long formerId) {
+  private static Reply.Status status(Peer peer) {
     return new Reply.Status(
         peer,
         CLUSTER,
@@ -40,32 +40,26 @@ class AbsencesTest {
         List.of(LAST),
         0,
         false,
-        formerId,
         List.of());
   }
 
-  private static Absences whileTheFirstIsSilent(Absences.Word word, List<Address> nodes) {
-    Reply.Status own = status(new Peer(5, THIRD), 0);
-    Map<Address, Reply.Status> answers = Map.of(THIRD, own, SECOND, status(new Peer(9, SECOND), 1));
-    return new VoterSurvey(own, answers, Map.of(FIRST, "it is silent"), word, nodes).absences();
+  private static Absences whileTheFirstIsSilent(List<Address> gone) {
+    Reply.Status own = status(new Peer(5, THIRD));
+    Map<Address, Reply.Status> answers = Map.of(THIRD, own, SECOND, status(new Peer(9, SECOND)));
+    return new VoterSurvey(
+            own, answers, Map.of(FIRST, "it is silent"), gone, Gate.Witnessed.NOTHING)
+        .absences();
   }
 
   @Test
   void aSilentNodeIsAwaitedSinceItMayHaveAnotherVotersLog() {
-    Absences absences = whileTheFirstIsSilent(Absences.Word.NONE, ALL);
+    Absences absences = whileTheFirstIsSilent(List.of());
     assertThat(absences.showsLoss()).isFalse();
-    assertThat(absences.awaited()).contains(FIRST);
+    assertThat(absences.silent()).contains(FIRST);
   }
 
   @Test
   void theLossShowsOnceThatNodeIsGivenUp() {
-    assertThat(whileTheFirstIsSilent(new Absences.Word(List.of(FIRST), 0), ALL).showsLoss())
-        .isTrue();
-  }
-
-  @Test
-  void theLossShowsIfNoNodeBelongsAtTheSilentAddress() {
-    assertThat(whileTheFirstIsSilent(Absences.Word.NONE, List.of(SECOND, THIRD)).showsLoss())
-        .isTrue();
+    assertThat(whileTheFirstIsSilent(List.of(FIRST)).showsLoss()).isTrue();
   }
 }

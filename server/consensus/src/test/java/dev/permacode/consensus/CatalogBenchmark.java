@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -150,6 +151,7 @@ final class CatalogBenchmark {
                 new SystemScheduler(),
                 transport,
                 new LocalDisk(Files.createDirectories(folder)),
+                (_, _) -> Optional.empty(),
                 new Counter())) {
       transport.listen(self, log);
       Thread.ofVirtual().start(() -> foundIfNew(log));

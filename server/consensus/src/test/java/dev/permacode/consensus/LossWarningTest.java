@@ -55,7 +55,7 @@ class LossWarningTest {
     for (Peer other : PEERS.subList(1, 3)) {
       answers.put(other.address(), status(startOnACopy(other), voter));
     }
-    VoterSurvey survey = new VoterSurvey(own, answers, Map.of(), Absences.Word.NONE, List.of());
+    VoterSurvey survey = new VoterSurvey(own, answers, Map.of(), List.of(), Gate.Witnessed.NOTHING);
     voter.heard(survey);
     voter.heard(survey);
     assertThat(voter.suspectsLoss()).isTrue();

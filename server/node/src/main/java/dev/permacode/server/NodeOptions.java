@@ -14,10 +14,8 @@ import java.util.Optional;
  * How a node is set up.
  *
  * @param seeds the same list on every node; its first 1, 3 or 5 are the catalog's first voters
- * @param allNodes every node that the cluster has or has had. With it, three voters that restart do
- *     without a lost disk and need no {@code give-up}. A list that lacks a node can lose versions,
- *     so it is empty unless {@code cluster start}, which sees every folder, gives it. See
- *     journal/voters.md.
+ * @param allNodes every node of the cluster if {@code cluster start} starts them all, and otherwise
+ *     empty. A voter then need not listen for others after its start.
  * @param rack replicas of a shard are kept in different racks where that is possible
  * @param memoryBytes the heap that the node may use
  * @param cacheBytes the cache of strings and indexes, which is outside the heap

@@ -154,7 +154,13 @@ public final class NodeProcess implements AutoCloseable {
               // Not before the node has found that it understands the rest of the folder.
               convertOldLog.accept(setup);
               RaftConsensus consensus =
-                  RaftConsensus.start(setup, scheduler, transport, catalogDisk, machine);
+                  RaftConsensus.start(
+                      setup,
+                      scheduler,
+                      transport,
+                      catalogDisk,
+                      witness.register(scheduler),
+                      machine);
               started.push(consensus);
               services.put(
                   RaftConsensus.SERVICE, Service.whole((_, request) -> consensus.handle(request)));

@@ -20,6 +20,7 @@ import dev.permacode.core.security.Role;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.server.witness.ClusterRecord;
 import dev.permacode.server.witness.LocationStore;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
@@ -78,12 +79,16 @@ class MissedRenameTest implements Transport, Caller {
       Reached renamed = files.read(0, 0).reached().getFirst().withRenames(1);
       Reply reply;
       do {
-        // The node still leads itself, and may replace the entry.
-        files.add(
-            0,
-            0,
-            scheduler.randomLong(),
-            new WitnessEntry(List.of(renamed), List.of(), new long[0]));
+        // The node still leads itself, and may replace the record.
+        ClusterRecord record = files.readRecord(0);
+        record.replaceWith(
+            record
+                .record()
+                .confirming(
+                    new WitnessEntry(List.of(renamed), List.of(), new long[0]),
+                    record.record().at().orElseThrow(),
+                    0),
+            scheduler);
         scheduler.sleep(Duration.ofMillis(500));
         reply = describe(id);
       } while (!(reply instanceof Reply.Failure));

@@ -49,16 +49,21 @@ class StaleRequestTest extends InlineScheduler {
     }
   }
 
+  /** It gets as far as the wait for the witness, whose keeper this scheduler never runs. */
   @Test
-  void aJoinThatWaitedAMomentIsAnswered() {
-    assertThat(joinAfterWaiting(Duration.ofSeconds(1))).isInstanceOf(Reply.Joined.class);
+  void aJoinThatWaitedAMomentIsServed() {
+    assertThat(joinAfterWaiting(Duration.ofSeconds(1))).asString().contains("wait for the witness");
   }
 
   @Test
   void aJoinThatWaitedLongIsRefused() {
     assertThat(joinAfterWaiting(Duration.ofSeconds(3)))
         .isInstanceOfSatisfying(
-            Reply.Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Kind.UNAVAILABLE));
+            Reply.Failure.class,
+            failure -> {
+              assertThat(failure.kind()).isEqualTo(Kind.UNAVAILABLE);
+              assertThat(failure.message()).contains("more requests than");
+            });
   }
 
   @Override

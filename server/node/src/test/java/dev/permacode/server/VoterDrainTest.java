@@ -37,17 +37,15 @@ class VoterDrainTest {
   }
 
   @Test
-  void givingUpALostVoterEndsTheWaitAfterAFullStop() {
+  void aLostVoterIsNotWaitedForAfterAFullStop() {
     try (LocalNodes nodes = new LocalNodes(folder, 3)) {
+      nodes.keepWitness();
       assertThat(load(nodes.client().create("users"), "a")).isEqualTo(1);
       List.of(0, 1, 2).forEach(nodes::stop);
       List.of(0, 1).forEach(nodes::start);
       nodes.add();
       Permacode client = nodes.client();
-      assertThat(client.status().problems())
-          .anyMatch(problem -> problem.contains("'permacode give-up " + nodes.address(2) + "'"));
 
-      assertThat(client.giveUp(nodes.address(2))).isTrue();
       assertThat(load(client.dictionary("users"), "b")).isEqualTo(2);
     }
   }
@@ -67,7 +65,7 @@ class VoterDrainTest {
       List.of(0, 1, 2).forEach(nodes::stop);
       List.of(1, 2).forEach(nodes::start);
       Permacode client = nodes.client();
-      assertThat(client.giveUp(nodes.address(0))).isTrue();
+
       client.drain(nodes.address(0));
       assertThat(votersOnceWell(client)).contains(nodes.address(3).toString()).hasSize(3);
       assertThat(load(client.dictionary("users"), "b")).isEqualTo(2);

@@ -236,7 +236,7 @@ public record LocalFile(Path path, Path spelling) implements Location {
     write(((LocalFile) draft).path, audience, durable, contents);
   }
 
-  private static void write(Path file, Audience audience, boolean durable, Contents contents)
+  static void write(Path file, Audience audience, boolean durable, Contents contents)
       throws IOException {
     try (FileChannel channel = LocalPermissions.create(file, audience)) {
       if (durable) {
@@ -259,6 +259,11 @@ public record LocalFile(Path path, Path spelling) implements Location {
     } catch (NoSuchFileException usedUp) {
       // Another has published it, or discarded it.
     }
+  }
+
+  @Override
+  public SwapFile asSwapFile() {
+    return new FolderSwap(this);
   }
 
   @Override

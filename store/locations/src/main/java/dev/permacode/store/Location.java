@@ -199,6 +199,11 @@ public interface Location {
     return false;
   }
 
+  /** This name as a file that is changed by compare-and-set. Nothing else may be done to it. */
+  default SwapFile asSwapFile() {
+    throw new UnsupportedOperationException(this + " has no compare-and-set.");
+  }
+
   /** Removes this draft, if it is there, so that it can't be published. */
   void discard() throws IOException;
 

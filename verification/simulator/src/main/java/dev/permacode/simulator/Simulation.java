@@ -80,7 +80,7 @@ final class Simulation {
     try {
       script.accept(run);
     } catch (Violation found) {
-      violation = found;
+      violation = run.unlessLeftToAnOperator(found);
     } catch (RuntimeException thrown) {
       // Checks run the product's code too, between events.
       violation = new Violation("Nothing is left uncaught", thrown.toString(), thrown);
@@ -94,7 +94,28 @@ final class Simulation {
         run.world.fingerprint());
   }
 
+  private @Nullable Violation unlessLeftToAnOperator(Violation found) {
+    String what = String.valueOf(found.getMessage());
+    boolean hasLostEntries = cluster.log.hasLostEntries() && what.startsWith("OneLog");
+    if (!hasLostEntries && !(what.startsWith("Recovery") && cluster.lacksMostVotersBy(what))) {
+      return found;
+    }
+    world.log("CHECK", () -> "an operator takes over from: " + what);
+    cluster.coverage.reach(
+        hasLostEntries ? Case.UNWITNESSED_ENTRIES_LOST : Case.RESUMED_WITHOUT_MOST_VOTERS);
+    try {
+      Checks.afterAResume(cluster, workloads.stream().map(Workload::checks).toList());
+      return null;
+    } catch (Violation still) {
+      return still;
+    }
+  }
+
   private void play() {
+    cluster.witness.takeLateWrites();
+    if (cluster.settings.witnessLasts() && chance.oneIn(3)) {
+      cluster.witness.swapIntoGaps();
+    }
     // The rest are as a machine whose files are all in memory.
     if (!chance.oneIn(4)) {
       cluster.runDisksAt(DiskSpeed.choose(chance, cluster.settings.hashBits() < Long.SIZE));

@@ -76,11 +76,14 @@ class AfterRestoresTest {
     Scene.Client operator = scene.new Client(staging);
 
     assertThat(operator.call(Permacode::status).problems().toString())
-        .contains("its former address", "'permacode give-up n1:7000'")
-        .doesNotContain("Start it there");
-    boolean hasLeader = operator.call(it -> it.giveUp(scene.host(1).address()));
+        .contains(
+            "never call a former address", "'permacode resume --nothing-lost --without n1:7000'")
+        .doesNotContain("Start the voters that are down");
+    operator.allowResumeWithout(scene.host(1));
 
-    assertThat(hasLeader).isTrue();
+    // The catalog opens, and finds that the copy has none of the nodes that hold the shards.
+    assertThat(scene.finish(operator.start(Permacode::resumeWithNothingLost)).exceptionNow())
+        .hasMessageContaining("No running node");
     assertThat(load(scene.new Client())).isCompleted();
     assertThat(scene.new Client().call(Permacode::status).problems()).isEmpty();
   }

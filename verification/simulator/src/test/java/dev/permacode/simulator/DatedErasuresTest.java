@@ -11,7 +11,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.legacy.DatedErasures;
@@ -23,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,11 +50,8 @@ class DatedErasuresTest extends OperatedCluster {
     cluster.hosts().forEach(Host::losePower);
     Map<String, byte[]> files = cluster.witness.files();
     lists().forEach(files::remove);
-    for (String name : entries()) {
-      Reached now =
-          Frame.decode(WitnessEntry.class, Objects.requireNonNull(files.get(name)), name)
-              .dictionaries()
-              .getFirst();
+    for (String name : records()) {
+      Reached now = recordIn(name).entry().dictionaries().getFirst();
       Reached dated =
           new Reached(
               original,
@@ -74,10 +69,7 @@ class DatedErasuresTest extends OperatedCluster {
               ERASED_MILLIS,
               0,
               0);
-      files.put(
-          name,
-          Frame.encode(
-              WitnessEntry.class, new WitnessEntry(List.of(dated), List.of(), new long[0])));
+      turnIntoAnEntry(name, _ -> new WitnessEntry(List.of(dated), List.of(), new long[0]));
     }
   }
 

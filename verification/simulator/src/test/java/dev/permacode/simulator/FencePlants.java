@@ -6,6 +6,8 @@ import java.util.List;
 /** Bugs in the rules of journal/fence.md. */
 final class FencePlants {
   private static final String LEADER = "server.leader.Leader";
+  private static final String ROUND = "server.leader.WitnessRound";
+  private static final String CLAIMS = "server.witness.Claims";
   private static final String ACTS = "test UnwitnessedActsTest ";
 
   static final List<Plant> ALL =
@@ -49,7 +51,60 @@ final class FencePlants {
               new Edit(
                   LEADER,
                   "witness.requireRecordOf(request.dictionary()); return records;",
-                  "return records;")));
+                  "return records;")),
+          new Plant(
+              "the storms' nodes sweep by what the witness lacks",
+              new Edit("server.replica.Replica", "witnessed.restrict(progress)", "progress")),
+          new Plant(
+              "the storms' nodes release shards by what the witness lacks",
+              new Edit("server.replica.Departures", "membership.isWitnessed(placement)", "true")),
+          new Plant(
+              "a resume evicts nobody",
+              "test RivalsTest theOriginalConfirmsNoCodeThatTheRestoreHasGiven",
+              new Edit(CLAIMS, "!evictions.isEmpty() &&", "false &&")),
+          new Plant(
+              "a copy's resume leaves its original's record alone",
+              "test WitnessMemoryTest aCopyStopsItsRunningOriginalOnlyOnceItIsResumed",
+              new Edit(
+                  CLAIMS, "it -> it.replaceWith(it.record(), scheduler).isPresent()", "_ -> true")),
+          new Plant(
+              "an eviction says nothing once its cluster's record is unread",
+              "test RivalsTest aRivalsUnreadableRecordIsNotPassedOver",
+              new Edit(
+                  "server.witness.Rivals",
+                  "!found.entries().containsKey(ClusterRecord.nameOf(it.cluster()))",
+                  "false")),
+          new Plant(
+              "a resume passes over an owner that can't be read",
+              "test RivalsTest norIsADamagedOneEvenByALeaderThatNeverReadIt",
+              new Edit(
+                  CLAIMS, "|| witness.owners().mayHaveOwned(cluster, origin, turn.orElse(0))", "")),
+          new Plant(
+              "a write that has refilled an emptied witness confirms",
+              "test RecordTest aStoreThatSwapsIntoAGapConfirmsNothingInAnEmptiedWitness",
+              new Edit(ROUND, "written.filter(it -> !it.mayBeARefill())", "written")),
+          new Plant(
+              "an upgrade leaves the old entries",
+              "test RecordTest anUpgradeIsNotRepeatedOnceItsRecordIsLost",
+              new Edit(ROUND, "before.oldEntries().forEach(files::delete);", "")),
+          new Plant(
+              "a fence does for silent voters beside a copy",
+              "test RecordTest aCopyOfOneVoterWaitsForTheSilentOneSinceTheWitnessMayBeACopyToo",
+              new Edit("consensus.VoterSurvey", "log -> !log.copied()", "_ -> true")),
+          new Plant(
+              "a lost history's numbers are used again after a fence",
+              "test RecordTest aTopologyAfterAFenceHasANumberThatNoLostOneHad",
+              new Edit(
+                  "server.CatalogService",
+                  "Register.fencesBefore(term) * NUMBERS_BETWEEN_FENCES",
+                  "0")),
+          new Plant(
+              "a voter shows a version that the catalog has not noted",
+              "test WitnessTest aVersionWhoseFailedWriteHasLandedIsShownByNoVoterWhileItIsNotTheLatest",
+              new Edit(
+                  "server.CatalogService",
+                  "catalog.isUnconfirmed(request.dictionary(), request.to())",
+                  "false")));
 
   private FencePlants() {}
 }

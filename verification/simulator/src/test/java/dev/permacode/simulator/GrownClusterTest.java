@@ -113,7 +113,7 @@ class GrownClusterTest {
 
     restore.startTheFirstWithNoCatalog();
     restore.scene.world.runFor(A_WHILE);
-    restore.scene.new Client().call(it -> it.giveUp(restore.first.address()));
+
     assertThat(restore.load("later")).isEqualTo(2);
   }
 

@@ -133,7 +133,7 @@ class HoldsAndStopsTest extends OperatedCluster {
     cluster.hosts().forEach(Host::losePower);
     scene.host(0).startIfDown();
     scene.world.runFor(A_WHILE);
-    call(it -> it.giveUp(scene.host(1).address(), scene.host(2).address()));
+    scene.new Client().allowResumeWithout(scene.host(1), scene.host(2));
   }
 
   @Test

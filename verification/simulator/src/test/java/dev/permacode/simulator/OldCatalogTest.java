@@ -279,10 +279,8 @@ class OldCatalogTest {
     hosts.forEach(Host::losePower);
     List.of(hosts.getFirst(), hosts.getLast()).forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE);
-    assertThat(
-            scene.new Client()
-                .<Boolean>call(it -> it.giveUp(hosts.get(1).address(), hosts.get(2).address())))
-        .isFalse();
+    scene.new Client().allowResumeWithout(hosts.get(1), hosts.get(2));
+    assertThat(scene.cluster.leader()).isEmpty();
 
     refused(Kind.NOT_FOUND, it -> it.resume("mistyped", 1000));
     assertThat(refused(Kind.INVALID, it -> it.resume(Cluster.DICTIONARY, 40)))
@@ -298,7 +296,7 @@ class OldCatalogTest {
     hosts.forEach(Host::losePower);
     hosts.getFirst().startIfDown();
     scene.world.runFor(A_WHILE);
-    scene.new Client().call(it -> it.giveUp(hosts.get(1).address(), hosts.get(2).address()));
+    scene.new Client().allowResumeWithout(hosts.get(1), hosts.get(2));
     refused(Kind.INVALID, it -> it.resume(Cluster.DICTIONARY, 39));
     hosts.forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE);
@@ -571,14 +569,11 @@ class OldCatalogTest {
   }
 
   @Test
-  void aLoneSurvivorServesReadsOnlyAfterAGiveUpWhicheverNodeIsAsked() {
+  void aLoneSurvivorThatHoldsTheWitnesssPositionServesReadsWhicheverNodeIsAsked() {
     hosts.forEach(Host::losePower);
     hosts.subList(1, 3).forEach(host -> host.stopWith(Drive.Image.EMPTY));
     hosts.forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE);
-    assertThat(refused(Kind.HALTED, it -> open(it).at(1))).hasMessageContaining("give-up");
-
-    scene.new Client().call(it -> it.giveUp(hosts.get(1).address(), hosts.get(2).address()));
 
     for (Host asked : hosts.subList(0, 3)) {
       Scene.Client reader = scene.new Client(asked.address());

@@ -13,14 +13,20 @@ import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Frame;
+import dev.permacode.records.WitnessEntry;
+import dev.permacode.records.WitnessRecord;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.store.LocalFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's commands, for tests that mix them with lost history. */
@@ -111,7 +117,33 @@ abstract class OperatedCluster extends ScriptedCluster {
     return cluster.witness.files().keySet().stream().filter(it -> it.endsWith(".erased")).toList();
   }
 
-  List<String> entries() {
-    return cluster.witness.files().keySet().stream().filter(it -> it.endsWith(".entry")).toList();
+  /** The names of the clusters' records. */
+  List<String> records() {
+    return cluster.witness.files().keySet().stream().filter(it -> it.endsWith("-record")).toList();
+  }
+
+  WitnessRecord recordIn(String name) {
+    return Frame.decode(WitnessRecord.class, cluster.witness.files().get(name), name);
+  }
+
+  /**
+   * With every node stopped: leaves an entry in the record's place, as an earlier release would
+   * have. Returns its name.
+   */
+  String turnIntoAnEntry(String record, UnaryOperator<WitnessEntry> change) {
+    Map<String, byte[]> files = cluster.witness.files();
+    String noId = record.substring(0, 17) + "0".repeat(16);
+    String marker =
+        files.keySet().stream()
+            .filter(it -> it.startsWith(noId))
+            .max(String::compareTo)
+            .orElseThrow();
+    String name = marker.replace(noId, noId.substring(0, 32) + "7");
+    files.put(
+        name,
+        Frame.encode(
+            WitnessEntry.class, change.apply(recordIn(record).entry()), FormatLevel.newest()));
+    files.keySet().removeIf(it -> it.equals(record) || it.startsWith(noId));
+    return name;
   }
 }

@@ -97,10 +97,8 @@ class RestoredDisksTest {
       scene.world.runFor(A_WHILE);
     }
 
-    void giveUp(int... nodes) {
-      Address[] gone =
-          Arrays.stream(nodes).mapToObj(n -> node(n).address()).toArray(Address[]::new);
-      client().call(it -> it.giveUp(gone));
+    void doWithout(int... nodes) {
+      client().allowResumeWithout(Arrays.stream(nodes).mapToObj(this::node).toArray(Host[]::new));
     }
 
     /** Returns the only one of the first voters that goes on. It has the shard. */
@@ -112,7 +110,7 @@ class RestoredDisksTest {
               .orElseThrow();
       stop(IntStream.range(0, old.size()).toArray());
       start(survivor);
-      giveUp(IntStream.range(0, voters).filter(each -> each != survivor).toArray());
+      doWithout(IntStream.range(0, voters).filter(each -> each != survivor).toArray());
       confirmed = client().call(it -> it.resume(Cluster.DICTIONARY, 1_000)).version();
       return survivor;
     }
@@ -158,17 +156,21 @@ class RestoredDisksTest {
     story.judgeAt(0);
   }
 
-  /** The two see just what they would if the silent one had died before the commit. */
+  /** Only the witness tells the two from a cluster whose silent voter died before the commit. */
   @Test
-  void theOnlyOtherHolderIsGivenUpWhileADiskIsOld() {
+  void theOnlyOtherHolderIsSilentWhileADiskIsOld() {
     Story story = new Story(3, 3);
     story.stop(2);
     story.load();
     story.stop(0);
     story.restore(1);
     story.start(1, 2);
-    story.giveUp(0);
-    story.judgeAt(1);
+    story.doWithout(0);
+
+    assertThat(story.scene.cluster.leader()).isEmpty();
+    Scene.Client operator = story.scene.new Client(story.node(1).address());
+    assertThat(story.scene.finish(operator.start(Permacode::resumeWithNothingLost)).exceptionNow())
+        .hasMessageContaining("Something is lost");
   }
 
   /** It sees just what it saw before the cluster grew. The others run on. */
@@ -239,6 +241,13 @@ class RestoredDisksTest {
     int survivor = story.resumeOnOneAlone(5);
     story.node(survivor).stopWith(Drive.Image.EMPTY);
     story.start(0, 1, 2, 3, 4);
-    story.judgeAt((survivor + 1) % 5);
+
+    Scene.Client stranger = story.scene.new Client(story.node((survivor + 1) % 5).address());
+    assertThat(
+            story
+                .scene
+                .finish(stranger.start(it -> it.dictionary(Cluster.DICTIONARY).latest()))
+                .exceptionNow())
+        .hasMessageContaining("may have lost its newest versions");
   }
 }

@@ -10,21 +10,20 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An original, and a restore of its backup in another cluster on the same witness. */
 class RivalsTest extends OperatedCluster {
   private final List<Host> originals = cluster.hosts();
+  private final String originalsRecord = records().getFirst();
   private final Scene.Client standby = startAt("m", Collections.nCopies(4, Drive.Image.EMPTY));
 
   RivalsTest() {
@@ -38,6 +37,10 @@ class RivalsTest extends OperatedCluster {
     backUp(IDS);
     restoreInANewCluster(standby);
     assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  private String restoresRecord() {
+    return records().stream().filter(it -> !it.equals(originalsRecord)).findFirst().orElseThrow();
   }
 
   private long loadIntoTheRestore(String value) {
@@ -109,21 +112,18 @@ class RivalsTest extends OperatedCluster {
 
   @Test
   void norOneThatALeaderWroteJustBeforeItDied() {
-    List<String> before = entries();
+    List<Runnable> late = cluster.witness.detainSwaps();
     Scene.Client writer = scene.new Client();
     assertThat(writer.start(it -> it.dictionary(IDS).load(Strings.of(List.of("date", "elder")))))
         .isNotDone();
-    assertThat(scene.world.runUntil(() -> !before.containsAll(entries()), Scene.LIMIT)).isTrue();
+    assertThat(scene.world.runUntil(() -> !late.isEmpty(), Scene.LIMIT)).isTrue();
     originals.forEach(Host::losePower);
     writer.kill();
-    Map<String, byte[]> late = new TreeMap<>();
-    entries().stream()
-        .filter(it -> !before.contains(it))
-        .forEach(it -> late.put(it, cluster.witness.files().remove(it)));
+    cluster.witness.endDetention();
     standby.call(it -> it.resume(IDS, 2));
     assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
 
-    cluster.witness.files().putAll(late);
+    late.forEach(Runnable::run);
     originals.forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE);
 
@@ -172,21 +172,6 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
-  void itDoesSoWhileTheEntryFromBeforeTheDropIsStillThere() {
-    standby.call(it -> it.resume(IDS, 2));
-    loadIntoTheRestore("cherry");
-    failToLoadIntoTheOriginal();
-    Map<String, byte[]> before = Map.copyOf(cluster.witness.files());
-    standby.call(it -> it.drop(IDS));
-    scene.world.runFor(Duration.ofSeconds(1));
-    cluster.witness.files().putAll(before);
-
-    call(it -> it.resume(IDS, 3));
-
-    assertThat(load(IDS, "fig")).isEqualTo(4);
-  }
-
-  @Test
   void aRestoreThatImportsTheLaterCodesStopsNothingUntilItsResume() {
     standby.call(it -> importPair(it, IDS, "banana", 2));
     assertThat(load(IDS, "cherry")).isEqualTo(3);
@@ -199,25 +184,25 @@ class RivalsTest extends OperatedCluster {
     assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
   }
 
-  private void addUnreadableEntryOf(String owner) {
-    String name = "%s-%016x-%016x.entry".formatted(owner, 1, 1);
-    cluster.witness.files().put(name, cluster.witness.files().get(entries().getFirst()));
+  private void addUnreadableRecordOf(String owner) {
+    String name = owner + "-record";
+    cluster.witness.files().put(name, cluster.witness.files().get(records().getFirst()));
     cluster.witness.makeUnreadable(name);
   }
 
   @Test
-  void aNeighboursUnreadableEntryHoldsNothingUp() {
-    addUnreadableEntryOf("0123456789abcdef");
+  void aNeighboursUnreadableRecordHoldsNothingUp() {
+    addUnreadableRecordOf("0123456789abcdef");
+    assertThat(call(Permacode::status).problems()).isEmpty();
 
     assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry"))))
         .isCompletedWithValue(3L);
   }
 
   @Test
-  void aRivalsUnreadableEntryIsNotPassedOver() {
-    List<String> before = entries();
+  void aRivalsUnreadableRecordIsNotPassedOver() {
     standby.call(it -> it.resume(IDS, 2));
-    entries().stream().filter(it -> !before.contains(it)).forEach(cluster.witness::makeUnreadable);
+    cluster.witness.makeUnreadable(restoresRecord());
 
     assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "cherry"))))
         .isCompletedExceptionally();
@@ -226,74 +211,85 @@ class RivalsTest extends OperatedCluster {
   @Test
   void norIsADamagedOneEvenByALeaderThatNeverReadIt() {
     originals.forEach(Host::losePower);
-    Map<String, byte[]> before = new TreeMap<>(cluster.witness.files());
     standby.call(it -> it.resume(IDS, 2));
     assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
     scene.world.runFor(A_WHILE);
     cluster.hosts().forEach(Host::losePower);
-    cluster
-        .witness
-        .files()
-        .replaceAll((name, bytes) -> before.containsKey(name) ? bytes : new byte[bytes.length]);
+    cluster.witness.files().put(restoresRecord(), new byte[100]);
     originals.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
 
-    assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "date"))).contains("damaged");
+    failure(Kind.HALTED, it -> load(it, IDS, "date"));
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2)))
+        .contains(restoresRecord(), "damaged");
+    assertThat(load("other", "x")).isEqualTo(1);
   }
 
-  /** Takes the files away whose names pass, as a listing does with those that come or go. */
-  private Map<String, byte[]> hide(Predicate<String> names) {
-    Map<String, byte[]> hidden = new TreeMap<>(cluster.witness.files());
-    hidden.keySet().removeIf(names.negate());
-    cluster.witness.files().keySet().removeAll(hidden.keySet());
-    return hidden;
+  /** The original commits at each step of the takeover in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
+  void aLoadThatRacesWithTheResumeLeavesOneOfThemGoingOn(int step) {
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ZERO));
+    cluster.witness.slowDown(Duration.ofMillis(50));
+    CompletableFuture<Long> restored =
+        standby.start(
+            it -> {
+              it.resume(IDS, 2);
+              return load(it, IDS, "cherry");
+            });
+    scene.world.runFor(Duration.ofMillis(150).multipliedBy(step));
+    CompletableFuture<Long> original = scene.new Client().start(it -> load(it, IDS, "date"));
+
+    assertThat(List.of(scene.finish(restored), scene.finish(original)))
+        .filteredOn(it -> !it.isCompletedExceptionally())
+        .hasSize(1);
   }
 
-  private List<String> flags() {
-    return cluster.witness.files().keySet().stream()
-        .filter(it -> it.endsWith(".contested"))
-        .toList();
-  }
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 40, 60, 80, 100, 150, 200})
+  void ofTwoThatAreResumedAtOnceAtMostOneGivesTheNextCode(int millisApart) {
+    cluster.witness.slowDown(Duration.ofMillis(20));
+    CompletableFuture<?> first = standby.start(it -> it.resume(IDS, 5));
+    scene.world.runFor(Duration.ofMillis(millisApart));
+    scene.finish(scene.new Client().start(it -> it.resume(IDS, 5)));
+    scene.finish(first);
+    List<CompletableFuture<Long>> loads =
+        List.of(
+            standby.start(it -> load(it, IDS, "cherry")),
+            scene.new Client().start(it -> load(it, IDS, "date")));
 
-  private Predicate<String> ofTheOriginal() {
-    String prefix = flags().getFirst().substring(0, 16);
-    return name -> name.startsWith(prefix);
-  }
-
-  private boolean runUntilAnEntryIsWritten() {
-    List<String> before = entries();
-    return scene.world.runUntil(() -> !before.containsAll(entries()), A_WHILE);
+    assertThat(loads.stream().map(scene::finish).toList())
+        .filteredOn(it -> !it.isCompletedExceptionally())
+        .hasSize(1);
   }
 
   @Test
-  void aRestoreLooksForItsOriginalAgainOnceItHasFlaggedItself() {
-    Predicate<String> theirs = ofTheOriginal();
-    assertThat(load(IDS, "cherry")).isEqualTo(3);
-    scene.world.runFor(A_WHILE);
-    originals.forEach(Host::losePower);
-    Map<String, byte[]> hidden = hide(theirs);
-    assertThat(standby.start(it -> it.resume(IDS, 2))).isNotDone();
+  void eachResumeHasAnOwnerFileOfItsOwn() {
+    standby.call(it -> it.resume(IDS, 2));
+    call(it -> it.resume(IDS, 2));
 
-    assertThat(scene.world.runUntil(() -> !flags().isEmpty(), Scene.LIMIT)).isTrue();
-    cluster.witness.files().putAll(hidden);
-    runUntilAnEntryIsWritten();
-    assertThat(hide(theirs)).isNotEmpty();
-
-    assertThat(scene.finish(standby.start(it -> load(it, IDS, "date")))).isCompletedExceptionally();
+    assertThat(cluster.witness.files().keySet())
+        .filteredOn(it -> it.startsWith("owners/"))
+        .map(it -> it.substring(it.length() - 8))
+        .containsExactly("01.owner", "02.owner");
   }
 
   @Test
-  void anOriginalThatMeetsItsRestoreInMidRoundFlagsItselfBeforeItConfirms() {
-    Map<String, byte[]> hidden = hide(ofTheOriginal().negate());
-    cluster.hosts().stream().filter(it -> !originals.contains(it)).forEach(Host::losePower);
-    scene.world.runFor(A_WHILE);
-    cluster.witness.files().remove(flags().getFirst());
-    CompletableFuture<Long> code = scene.new Client().start(it -> load(it, IDS, "cherry"));
+  void anOriginalThatIsBusyWithAnotherDictionaryIsEvicted() {
+    Scene.Client busy = scene.new Client();
+    assertThat(
+            busy.start(
+                it ->
+                    IntStream.range(0, 10_000)
+                        .mapToLong(row -> load(it, "other", "row-" + row))
+                        .sum()))
+        .isNotDone();
 
-    assertThat(runUntilAnEntryIsWritten()).isTrue();
-    cluster.witness.files().putAll(hidden);
+    standby.call(it -> it.resume(IDS, 2));
 
-    assertThat(scene.finish(code)).isCompletedWithValue(3L);
-    assertThat(flags()).hasSize(1);
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    busy.kill();
   }
 
   @Test
@@ -322,11 +318,6 @@ class RivalsTest extends OperatedCluster {
 
     assertThat(scene.finish(scene.new Client().start(it -> load(it, IDS, "date"))))
         .isCompletedExceptionally();
-  }
-
-  @Test
-  void anOriginalFlagsItselfBeforeItsRestoreIsResumed() {
-    assertThat(cluster.witness.files().keySet()).anyMatch(it -> it.endsWith(".contested"));
   }
 
   @Test
@@ -392,18 +383,14 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
-  void aRivalWhoseEntryIsGoneHoldsUpNoOtherDictionary() throws Exception {
-    List<String> before = entries();
+  void aRivalWhoseRecordIsGoneStopsOnlyThatDictionary() {
     standby.call(it -> it.resume(IDS, 2));
-    scene.world.runFor(Duration.ofSeconds(1));
     cluster.hosts().stream().filter(it -> !originals.contains(it)).forEach(Host::losePower);
-    entries().stream()
-        .filter(it -> !before.contains(it))
-        .forEach(it -> cluster.witness.files().remove(it));
-    CompletableFuture<Long> other =
-        scene.finish(scene.new Client().start(it -> load(it, "other", "x")));
+    cluster.witness.files().remove(restoresRecord());
 
-    KnownIssue.expectFailure(
-        "unread-rival-holds-up-all-loads", () -> assertThat(other).isCompleted());
+    assertThat(load("other", "x")).isEqualTo(1);
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 }

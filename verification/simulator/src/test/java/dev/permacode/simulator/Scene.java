@@ -17,6 +17,7 @@ import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -73,6 +74,14 @@ final class Scene {
       return result.resultNow();
     }
 
+    void allowResumeWithout(Host... voters) {
+      call(
+          it -> {
+            it.allowResumeWithout(Arrays.stream(voters).map(Host::address).toArray(Address[]::new));
+            return true;
+          });
+    }
+
     void pauseFor(Duration time) {
       process.pause();
       world.runFor(time);
@@ -126,7 +135,7 @@ final class Scene {
   }
 
   Scene(long seed, Settings settings) {
-    world = new World(seed, null);
+    world = new World(seed, Boolean.getBoolean("scene.trace") ? System.out::println : null);
     cluster = Cluster.unwatched(world, settings);
 
     awaitStatus(

@@ -47,6 +47,7 @@ class UnknownOutcomesTest extends OperatedCluster {
 
   @Test
   void ifItIsTakenOverAfterTheListTheOutcomeIsUnknown() {
+
     Scene.Client standby = startAStandby();
     Host leader =
         cluster.hosts().subList(0, 3).stream()
@@ -60,11 +61,12 @@ class UnknownOutcomesTest extends OperatedCluster {
     standby.kill();
     cluster.hosts().subList(3, 7).forEach(Host::losePower);
     Map<String, byte[]> resumed = new TreeMap<>(files);
-    resumed.keySet().removeAll(before.keySet());
-    files.keySet().removeAll(resumed.keySet());
+    files.keySet().retainAll(before.keySet());
+    files.putAll(before);
     CompletableFuture<?> erasing =
         scene.new Client(leader.address()).start(it -> it.dictionary(IDS).at(1).erase(FIRST));
     assertThat(scene.world.runUntil(() -> !lists().isEmpty(), A_WHILE)).isTrue();
+
     files.putAll(resumed);
 
     assertThat(kindOf(scene.finish(erasing))).isEqualTo(Kind.OUTCOME_UNKNOWN);

@@ -12,8 +12,6 @@ import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +52,7 @@ class UnwitnessedVersionTest extends OperatedCluster {
     cluster.hosts().forEach(Host::losePower);
     scene.host(0).startIfDown();
     scene.world.runFor(A_WHILE);
-    call(it -> it.giveUp(scene.host(1).address(), scene.host(2).address()));
+
     // It hears neither a leader nor the witness, and so has no lease.
     assertThat(scene.finish(scene.new Client().start(it -> it.dictionary(IDS).at(2))))
         .isCompletedExceptionally();
@@ -99,15 +97,16 @@ class UnwitnessedVersionTest extends OperatedCluster {
   @Test
   void aWriteThatLandsAfterAnotherHistoryWasConfirmedStopsNothing() {
     List<Drive.Image> old = scene.copyDisks();
-    Map<String, byte[]> before = new TreeMap<>(witness.files());
-    losePowerAsAWriteLands();
-    Map<String, byte[]> late = new TreeMap<>(witness.files());
-    late.keySet().removeAll(before.keySet());
-    witness.files().keySet().removeAll(late.keySet());
+    List<Runnable> late = witness.detainSwaps();
+    CompletableFuture<Long> banana = scene.new Client().start(it -> load(it, IDS, "banana"));
+    assertThat(scene.world.runUntil(() -> !late.isEmpty(), Scene.LIMIT)).isTrue();
+    cluster.hosts().forEach(Host::losePower);
+    assertThat(scene.finish(banana)).isCompletedExceptionally();
+    witness.endDetention();
     restore(old);
     assertThat(load(IDS, "cherry")).isEqualTo(2);
 
-    witness.files().putAll(late);
+    late.forEach(Runnable::run);
     restore(scene.copyDisks());
     assertThat(load(IDS, "banana")).isEqualTo(3);
     assertThat(load(IDS, "cherry")).isEqualTo(2);
@@ -127,7 +126,7 @@ class UnwitnessedVersionTest extends OperatedCluster {
     scene.world.runFor(A_WHILE);
     Scene.Client operator =
         scene.new Client(List.of(scene.host(1).address(), scene.host(2).address()));
-    operator.call(it -> it.giveUp(scene.host(0).address()));
+    operator.allowResumeWithout(scene.host(0));
     operator.call(it -> it.resume(IDS, 5));
     scene.world.runFor(Duration.ofSeconds(2));
 
@@ -138,8 +137,6 @@ class UnwitnessedVersionTest extends OperatedCluster {
   @Test
   void aLeaderThatAloneCannotWriteACommittedVersionHandsOver() {
     witness.unmountOn(cluster.leader().orElseThrow());
-    failure(Kind.OUTCOME_UNKNOWN, it -> load(it, IDS, "banana"));
-    scene.world.runFor(Scene.LIMIT);
     assertThat(load(IDS, "banana")).isEqualTo(2);
   }
 

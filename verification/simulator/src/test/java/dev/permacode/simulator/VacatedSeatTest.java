@@ -74,7 +74,7 @@ class VacatedSeatTest {
     Host moved = scene.cluster.addHost(folder);
     Scene.Client operator = scene.new Client(moved.address());
     scene.world.runFor(Duration.ofSeconds(10));
-    operator.call(it -> it.giveUp(old.address()));
+    operator.call(Permacode::resumeWithNothingLost);
     scene.world.runFor(Duration.ofSeconds(20));
 
     ClusterStatus status = operator.call(Permacode::status);
@@ -98,7 +98,7 @@ class VacatedSeatTest {
     scene.host(1).stopWith(Drive.Image.EMPTY);
     List.of(scene.host(1), scene.host(2)).forEach(Host::startIfDown);
     scene.world.runFor(aWhile);
-    operator.call(it -> it.giveUp(returning.address(), scene.host(1).address()));
+    operator.allowResumeWithout(returning, scene.host(1));
     operator.call(it -> it.resume(Cluster.DICTIONARY, 100));
     returning.startIfDown();
     scene.world.runFor(aWhile);

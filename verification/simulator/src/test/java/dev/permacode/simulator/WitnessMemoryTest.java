@@ -12,6 +12,7 @@ import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
+import dev.permacode.records.WitnessRecord;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
@@ -46,7 +47,7 @@ class WitnessMemoryTest extends OperatedCluster {
     backUp(IDS);
     load(IDS, "banana");
     cluster.hosts().forEach(Host::losePower);
-    List<String> lostClusters = entries();
+    List<String> lostClusters = records();
     damage(lostClusters);
     foundAnotherCluster();
     restoreBackupAs(IDS);
@@ -63,12 +64,12 @@ class WitnessMemoryTest extends OperatedCluster {
   void theDamagedEntryOfAMoveKeepsOlderFoldersFromGoingOn() {
     List<Drive.Image> old = scene.copyDisks();
     cluster.hosts().forEach(Host::retire);
-    List<String> originals = entries();
+    List<String> originals = records();
     Scene.Client moved = startAt("m", old);
     moved.call(Permacode::resumeWithNothingLost);
     moved.call(it -> load(it, IDS, "banana"));
     cluster.hosts().forEach(Host::retire);
-    damage(entries().stream().filter(it -> !originals.contains(it)).toList());
+    damage(records().stream().filter(it -> !originals.contains(it)).toList());
     startAt("n", old);
 
     assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "cherry"))).contains("damaged");
@@ -375,14 +376,16 @@ class WitnessMemoryTest extends OperatedCluster {
     List<Drive.Image> monday = scene.copyDisks();
     List<Host> originals = List.copyOf(cluster.hosts());
     originals.forEach(Host::losePower);
-    List<String> before = entries();
+    List<String> before = records();
     Scene.Client drill = startAt("m", monday);
     drill.call(Permacode::resumeWithNothingLost);
     drill.call(it -> load(it, IDS, "drill"));
     cluster.hosts().stream().filter(it -> !originals.contains(it)).toList().forEach(Host::retire);
     TreeMap<String, byte[]> drills = new TreeMap<>();
-    entries().stream()
+    records().stream()
         .filter(it -> !before.contains(it))
+        .map(it -> turnIntoAnEntry(it, entry -> entry))
+        .toList()
         .forEach(it -> drills.put(it, cluster.witness.files().remove(it)));
     originals.forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE);
@@ -402,26 +405,19 @@ class WitnessMemoryTest extends OperatedCluster {
   }
 
   private void setApartAsFormat4Did(long relative) {
-    for (String name : entries()) {
-      WitnessEntry own = Frame.decode(WitnessEntry.class, cluster.witness.files().get(name), name);
-      cluster
-          .witness
-          .files()
-          .put(
-              name,
-              Frame.encode(
-                  WitnessEntry.class,
-                  new WitnessEntry(own.dictionaries(), own.lost(), new long[] {relative})));
+    for (String name : records()) {
+      turnIntoAnEntry(
+          name, own -> new WitnessEntry(own.dictionaries(), own.lost(), new long[] {relative}));
     }
   }
 
   @Test
-  void aNeighbourOfFormat4CanReadItsEntries() {
-    call(it -> importPair(it, IDS, "apple", 2));
-    assertThat(entries())
+  void anEarlierReleaseFindsAnEntryThatItCannotRead() {
+    assertThat(cluster.witness.files().entrySet())
+        .filteredOn(it -> it.getKey().endsWith(".entry"))
         .isNotEmpty()
-        .map(name -> Frame.decode(WitnessEntry.class, cluster.witness.files().get(name), name))
-        .allMatch(entry -> Codec.levelOf(WitnessEntry.class, entry) == 4);
+        .map(it -> Frame.decode(WitnessRecord.class, it.getValue(), it.getKey()))
+        .allMatch(marker -> Codec.levelOf(WitnessRecord.class, marker) == 6);
   }
 
   @Test

@@ -30,16 +30,19 @@ final class WitnessPlants {
               new Edit(LEADER, "witness.requireRecordOf(dictionary, head);", ""),
               new Edit(LEADER, "witness.requireFitToRead(dictionary, head);", "")),
           new Plant(
-              "the witness is not read again after a write",
+              "a write that has lost its race confirms",
               "test WitnessTest ofTwoHistoriesThatBothRunOnlyOneConfirmsACode",
-              new Edit(ROUND, "after.namesWithKin().equals(expected)", "true")),
+              new Edit(
+                  ROUND,
+                  "return old.replaceWith(next, office.scheduler);",
+                  "return old.replaceWith(next, office.scheduler).or(() -> Optional.of(old));")),
           new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
               new Edit(
                   ROUND,
-                  "entryAfter(apart, lost, rivals)",
-                  "entryAfter(apart, List.of(), rivals)")),
+                  "entryAfter(apart, lost, claims, rivals)",
+                  "entryAfter(apart, List.of(), claims, rivals)")),
           new Plant(
               "a catalog that is not vouched for abandons a load",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",

@@ -323,12 +323,22 @@ class WitnessTest extends ScriptedCluster {
   }
 
   @Test
-  void theLatestIsNoOlderThanAVersionWhoseFailedWriteHasLanded() {
+  void aVersionWhoseFailedWriteHasLandedIsShownByNoVoterWhileItIsNotTheLatest() {
     scene.world.runFor(A_WHILE);
     witness.cutOffWriters();
-    failure(Kind.OUTCOME_UNKNOWN, it -> load(it, IDS, "banana"));
+    assertThat(scene.new Client().start(it -> load(it, IDS, "banana"))).isNotDone();
+    scene.world.runFor(Duration.ofSeconds(2));
+    assertThat(witness.newestVersion(call(it -> it.dictionary(IDS).id()))).isEqualTo(2);
 
-    failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).latest());
+    List<CompletableFuture<Long>> guesses =
+        cluster.hosts().stream()
+            .map(host -> scene.new Client(host.address()))
+            .map(client -> client.start(it -> it.dictionary(IDS).at(2).size()))
+            .toList();
+    scene.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(guesses).noneMatch(CompletableFuture::isDone);
+    assertThat(latest()).isEqualTo(1);
   }
 
   @Test

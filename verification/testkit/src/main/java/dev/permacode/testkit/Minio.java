@@ -92,6 +92,14 @@ public final class Minio {
     return name;
   }
 
+  public void keepVersionsIn(String bucket) throws Exception {
+    curl(
+        bucket + "?versioning=",
+        "-XPUT",
+        "-d",
+        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+  }
+
   /** A request by another client than the product's. The path is already escaped. */
   public String curl(String path, Object... options) throws Exception {
     return Cli.in(folder)

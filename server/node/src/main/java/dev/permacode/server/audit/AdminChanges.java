@@ -63,11 +63,11 @@ final class AdminChanges {
                       .with("erase_again", it.eraseAgain()));
           case CatalogRequest.Drain it ->
               new Asked("drain", AuditLine.EMPTY.with("node", it.node()));
-          case CatalogRequest.GiveUp it ->
+          case CatalogRequest.DoWithout it ->
               new Asked(
-                  "give-up",
+                  "resume",
                   AuditLine.EMPTY.with(
-                      "voters",
+                      "without",
                       it.voters().stream().map(Object::toString).collect(Collectors.joining(","))));
           case CatalogRequest.Init _ -> new Asked("init", AuditLine.EMPTY);
           case CatalogRequest.Upgrade _ -> new Asked("upgrade", AuditLine.EMPTY);

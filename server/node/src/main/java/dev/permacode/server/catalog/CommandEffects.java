@@ -72,11 +72,17 @@ final class CommandEffects {
               .state(lost.dictionary())
               .closure()
               .ifPresent(it -> stop(it.withLostErasure(lost.erasedMillis())));
+      case Command.Renumber renumber -> renumber(renumber.least());
       case Command.NoteLists note -> noteLists(note);
       case Command.Resume resume -> resume(resume);
       case Command.HoldLoads held -> holdLoads(held.hold());
       case Command.Erase erase -> erase(erase);
     }
+  }
+
+  private void renumber(long least) {
+    state.lastAttempt = Math.max(state.lastAttempt, least);
+    state.topology = state.topology.withRevision(Math.max(state.topology.revision(), least));
   }
 
   private void upgrade(int level) {

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  */
 record Heirs(Office office, Pulses pulses) {
   void handOverIfInTrouble(Address self) {
-    if (healthOf(self).map(Reply.Health::trouble).filter(Heirs::isOwnTrouble).isEmpty()) {
+    if (healthOf(self).filter(it -> !it.reachesWitness() || isOwnTrouble(it.trouble())).isEmpty()) {
       return;
     }
     // A voter whose witness lags may only be showing the leader's trouble, or may have a copy.

@@ -11,13 +11,15 @@ import java.util.Set;
  *
  * <p>After a mere election most nodes are in service when they are first asked, and a silent one is
  * down. Otherwise the cluster is starting, which is when folders may have been restored, and a
- * silent node may be a moment behind the rest. For one thread.
+ * silent node may be a moment behind the rest. With one zone of three down and another restarted,
+ * it is enough that the third has a voter that has run throughout. For one thread.
  */
 final class RollCall {
   private final Set<Integer> unheard = new HashSet<>();
   private final Set<Integer> unfinished;
   private final int members;
   private int foundInService;
+  private boolean hasVoterInService;
 
   RollCall(List<Member> all) {
     all.stream().filter(member -> !member.draining()).map(Member::id).forEach(unheard::add);
@@ -25,15 +27,18 @@ final class RollCall {
     this.members = unheard.size();
   }
 
-  void heard(int node, Reply.Start start) {
+  void heard(int node, Reply.Start start, boolean isVoter) {
     boolean first = unheard.remove(node);
     if (start == Reply.Start.DONE) {
       unfinished.remove(node);
       foundInService += first ? 1 : 0;
+      hasVoterInService |= first && isVoter;
     }
   }
 
   boolean expectsMore() {
-    return !unfinished.isEmpty() && 2 * foundInService <= members;
+    boolean isARestartBesideAnOutage =
+        hasVoterInService && 3 * foundInService >= members && unheard.containsAll(unfinished);
+    return !unfinished.isEmpty() && !isARestartBesideAnOutage && 2 * foundInService <= members;
   }
 }

@@ -15,7 +15,7 @@ import dev.permacode.server.catalog.LostHistory;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
-import dev.permacode.server.witness.WitnessFiles;
+import dev.permacode.server.witness.WitnessWatch;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -44,8 +45,11 @@ final class WitnessKeeper {
   /** A history that another has left behind stops calling its head the latest after this. */
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(30);
 
-  /** Time for every voter to look for itself, and to give up waiting for an answer. */
-  private static final Duration UNTIL_ALL_KNOW = Duration.ofSeconds(25);
+  /** Time for every voter to look for itself, and for looks from before the trouble to lapse. */
+  private static final Duration UNTIL_ALL_KNOW = WitnessWatch.PROOF_LASTS.plus(PATIENCE);
+
+  /** A round that takes longer has waited out an outage, and says nothing of the usual pace. */
+  private static final Duration SLOWEST_ROUND = Duration.ofSeconds(25);
 
   /** How the round that served the requests up to this one ended. */
   private record Outcome(long request, WitnessState state, String trouble) {}
@@ -63,6 +67,13 @@ final class WitnessKeeper {
   private final AtomicLong awaitedIndex = new AtomicLong();
 
   private final Pulses pulses;
+
+  /** Whether a check wants other clusters' files read again, and not only listed. */
+  private final AtomicBoolean wantsAllRead = new AtomicBoolean();
+
+  /** A write shows that the record is as it was, but not that its label still is. */
+  private final Deadline nextListing;
+
   private volatile Outcome last = new Outcome(0, WitnessState.DOWN, "");
 
   /** Passes once no round has succeeded for long, though they were due. */
@@ -80,11 +91,15 @@ final class WitnessKeeper {
   /** What the witness is known to have. Empty until it has vouched for this leader's catalog. */
   private volatile Optional<Map<Long, Reached>> records = Optional.empty();
 
+  /** What the last write has left there. It becomes the records once the catalog has noted it. */
+  private volatile Map<Long, Reached> landed = Map.of();
+
   /** The last note that was proposed to the catalog. */
   private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
   WitnessKeeper(Office office, Pulses pulses, Witness witness) {
     this.pulses = pulses;
+    this.nextListing = new Deadline(office.scheduler, LONGEST_IDLE);
     this.office = office;
     this.catalog = office.catalog;
 
@@ -109,7 +124,11 @@ final class WitnessKeeper {
 
   private boolean isBehind() {
     return last.state() == WitnessState.UP
-        && (!hasRecorded(it -> it.at().index() >= awaitedIndex.get() && !it.isOutdatedIn(catalog))
+        && (!hasRecorded(
+                it ->
+                    it.at().index()
+                            >= Math.max(awaitedIndex.get(), office.consensus.indexToWitness())
+                        && !it.isOutdatedIn(catalog))
             || !standing.reach(records.orElse(Map.of()), standing.ofAll()));
   }
 
@@ -123,20 +142,24 @@ final class WitnessKeeper {
     long start = office.scheduler.nanoTime();
     CatalogMoment moment = CatalogMoment.now(office);
     try {
-      boolean vouches =
-          round.run(
-              held -> {
-                noteInCatalog(held.values());
-
-                records = Optional.of(held);
-                noteWitnessed(moment);
-                noteTimeOfRound(office.scheduler.since(start));
-                away = Optional.empty();
-                end(new Outcome(request, WitnessState.UP, ""));
-              });
-      if (!vouches) {
-        end(new Outcome(request, WitnessState.MISSING, adviceOnMissing()));
+      if (wantsAllRead.getAndSet(false)) {
+        round.forget();
+      } else if (request > last.request() || nextListing.passed()) {
+        nextListing.restart();
+        round.forgetIfListedOtherwise();
       }
+      Optional<Map<Long, Reached>> held = round.run();
+      if (held.isEmpty()) {
+        end(new Outcome(request, WitnessState.MISSING, adviceOnMissing()));
+        return;
+      }
+      landed = held.get();
+      noteInCatalog(landed.values());
+      records = held;
+      noteWitnessed(moment);
+      noteTimeOfRound(office.scheduler.since(start));
+      away = Optional.empty();
+      end(new Outcome(request, WitnessState.UP, ""));
     } catch (PermacodeException e) {
       end(new Outcome(request, WitnessState.DOWN, "Loads wait for the witness. " + e.getMessage()));
     } finally {
@@ -148,6 +171,7 @@ final class WitnessKeeper {
     boolean hasNewTopology =
         !hasRecorded(it -> it.topology().revision() == moment.topology().revision());
     office.noteWitnessed(moment);
+    office.consensus.noteWitnessed(moment.at());
     if (hasNewTopology) {
       pulses.hurry();
     }
@@ -172,7 +196,7 @@ final class WitnessKeeper {
   /** A check waits for the round that runs, and then for its own. */
   private void noteTimeOfRound(Duration taken) {
     Duration two = taken.multipliedBy(2);
-    boolean isSlow = two.compareTo(PATIENCE) > 0 && taken.compareTo(UNTIL_ALL_KNOW) < 0;
+    boolean isSlow = two.compareTo(PATIENCE) > 0 && taken.compareTo(SLOWEST_ROUND) < 0;
     slack = isSlow ? two : Duration.ZERO;
     standsIn = Optional.of(new Deadline(office.scheduler, PATIENCE.plus(two))).filter(_ -> isSlow);
   }
@@ -225,7 +249,7 @@ final class WitnessKeeper {
   }
 
   boolean cannotWrite() {
-    return round.isWriting() && (hangs() || !last.trouble().isEmpty());
+    return hangs() || !last.trouble().isEmpty();
   }
 
   private boolean hangs() {
@@ -361,17 +385,20 @@ final class WitnessKeeper {
 
   /** The newest version that anyone may have been told of, if that is not this head. */
   OptionalLong lastRecordedBefore(long dictionary, long head) {
-    await(() -> has(dictionary, head) || isStopped(dictionary));
+    // Voters show readers whatever the catalog has noted, so a note on its way is awaited.
+    long offered =
+        Optional.ofNullable(landed.get(dictionary)).map(it -> it.head().version()).orElse(0L);
+    await(() -> has(dictionary, offered) || isStopped(dictionary));
     return record(dictionary).stream()
         .mapToLong(it -> it.head().version())
         .filter(version -> version < head && !isStopped(dictionary))
-        // Voters show readers whatever they find in the witness.
-        .filter(version -> version >= round.lastOffered(dictionary))
+        .filter(version -> version >= offered)
         .findAny();
   }
 
   /** Holds the catalog against the witness afresh. Returns whether that is missing. */
   boolean checkIfMissing() {
+    wantsAllRead.set(true);
 
     Outcome outcome = check();
     if (outcome.state() == WitnessState.DOWN) {
@@ -390,21 +417,24 @@ final class WitnessKeeper {
     round.refuseNameOfALostOne(name, origin);
   }
 
+  /** By the last check. */
+  void refuseIfARivalIsUnread(DictionarySpec spec) {
+    round
+        .doubtAbout(spec)
+        .ifPresent(
+            why -> {
+              throw new PermacodeException(why.kind(), String.valueOf(why.getMessage()));
+            });
+  }
+
   /** Those that are dropped or lost, and for a fresh restore those of any cluster. */
   Incarnations incarnationsBesides(DictionarySpec spec) {
 
     Incarnations all = Incarnations.besides(spec, round.carried(), catalog.topology().dropped());
     if (catalog.state(spec.id()).isUnresumedRestore()) {
-      WitnessFiles files = witness.files();
-      long own = office.consensus.identity();
-      for (WitnessFiles.Contents each : files.ofStrangers(own, witness.originOf(catalog))) {
-        files
-            .damageBeyond(own, each)
-            .ifPresent(
-                damage -> {
-                  throw PermacodeException.invalid(damage);
-                });
-        all = all.and(Incarnations.besides(spec, each.reached(), List.of()));
+      refuseIfARivalIsUnread(spec);
+      for (List<Reached> ofOneCluster : round.ofStrangers()) {
+        all = all.and(Incarnations.besides(spec, ofOneCluster, List.of()));
       }
     }
     return all;
@@ -415,10 +445,7 @@ final class WitnessKeeper {
     List<Reached> all = new ArrayList<>(round.carried());
     all.addAll(round.successors());
     if (isFreshRestore) {
-      witness
-          .files()
-          .ofStrangers(office.consensus.identity(), witness.originOf(catalog))
-          .forEach(each -> all.addAll(each.reached()));
+      round.ofStrangers().forEach(all::addAll);
     }
     return all;
   }

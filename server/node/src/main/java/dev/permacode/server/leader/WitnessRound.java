@@ -1,14 +1,20 @@
 package dev.permacode.server.leader;
 
+import dev.permacode.consensus.Position;
+import dev.permacode.consensus.Register;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.Hold;
+import dev.permacode.records.StoredPosition;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.records.WitnessRecord;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.witness.Claims;
+import dev.permacode.server.witness.ClusterRecord;
 import dev.permacode.server.witness.Fork;
-import dev.permacode.server.witness.LateWrites;
 import dev.permacode.server.witness.Rivals;
 import dev.permacode.server.witness.SetApart;
 import dev.permacode.server.witness.Standing;
@@ -25,17 +31,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Holds the catalog against the witness, and then writes down how far it is: read, judge, write,
- * read again, and delete what the new entry replaces. Of two histories that both run, at least one
- * sees the other's entry before it confirms anything. verification/model/witness.pml checks this.
+ * Holds the catalog against the witness, and then writes down how far it is. It remembers what it
+ * has written, so a commit takes one request: if anything that matters has changed, that write
+ * fails. What concerns other clusters first goes through {@link Claims}.
  */
 final class WitnessRound {
   private static final System.Logger LOG = System.getLogger(WitnessRound.class.getName());
+
+  /** A claim takes two, and each write that another cluster overtakes one more. */
+  private static final int MOST_TRIES = 8;
 
   private final Office office;
   private final Catalog catalog;
@@ -44,7 +51,12 @@ final class WitnessRound {
   private final Standing standing;
   private final WitnessFiles files;
 
-  private final LateWrites lateWrites = new LateWrites();
+  /** What the witness has, if the last round left it so. */
+  private Optional<Claims> remembered = Optional.empty();
+
+  /** As the last round found it. */
+  private volatile Optional<Claims> lastRead = Optional.empty();
+
   private final Set<Long> missed = new HashSet<>();
 
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
@@ -53,12 +65,9 @@ final class WitnessRound {
   /** What the last round carried on. */
   private volatile List<Reached> gone = List.of();
 
-  private final Map<Long, Long> offered = new ConcurrentHashMap<>();
-
   private volatile Map<Long, Fork> forks = Map.of();
   private volatile List<Reached> judged = List.of();
   private volatile List<Reached> successors = List.of();
-  private volatile boolean isWriting;
 
   WitnessRound(Office office, Sightings sightings, Witness witness) {
     this.office = office;
@@ -69,70 +78,117 @@ final class WitnessRound {
     this.files = witness.files();
   }
 
+  /** Has the next round read the witness afresh. */
+  void forget() {
+    remembered = Optional.empty();
+  }
+
+  /** The same, but only if a file has come or gone. */
+  void forgetIfListedOtherwise() {
+    Optional<Claims> before = remembered;
+    forget();
+    remembered = before.filter(it -> it.own().listing().equals(files.list()));
+  }
+
+  private Claims readAround(ClusterRecord own) {
+    Contents all = files.requireSoundKin(files.readAround(own, witness.originOf(catalog)));
+    return new Claims(witness, office.scheduler, catalog, all, files.readStrangers(all));
+  }
+
   /**
-   * Returns false if this is not the witness that the catalog has adopted. Otherwise it tells what
-   * the witness has of the catalog's history, as soon as that is safe.
+   * Returns nothing if this is not the witness that the catalog has adopted. Otherwise it returns
+   * what the witness has of the catalog's history. The record's position is then past all that was
+   * committed at the call.
    */
-  boolean run(Consumer<Map<Long, Reached>> tell) {
-
-    long cluster = office.consensus.identity();
-    long identity = catalog.witness();
-    long origin = witness.originOf(catalog);
-    while (true) {
-      SetApart apart = SetApart.in(files.readWithSoundKin(cluster, origin), identity);
+  Optional<Map<Long, Reached>> run() {
+    Optional<Claims> next = remembered;
+    forget();
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+      Claims all = next.orElseGet(() -> readAround(files.readRecord(office.consensus.identity())));
+      next = Optional.empty();
+      long identity = catalog.witness();
+      SetApart apart = SetApart.in(all.own(), identity);
       Contents before = apart.rest();
-      List<String> late = LateWrites.among(before);
-      if (!late.isEmpty()) {
-        late.forEach(files::delete);
-        continue;
-      }
-      List<Reached> seen = withClaims(before.reachedWithKin(), before);
-      Rivals rivals = new Rivals(catalog, files, before, before);
-      List<Reached> lost = judge(before, seen, rivals);
-
+      Claims claims = all.with(before);
+      Rivals rivals = claims.rivals();
+      lastRead = Optional.of(claims);
+      List<Reached> lost = judge(before, withClaims(before.reachedWithKin(), before), rivals);
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
-        return false;
+        return Optional.empty();
       }
-      if (rivals.flagIn(files)) {
-        continue;
-      }
+      Optional<Register.Mark> mark = before.record().mark();
+      mark.ifPresent(office.consensus::heed);
       boolean goesOn =
           catalog.isAnyOpen() || (catalog.topology().layouts().isEmpty() && losses.isEmpty());
-      if (!goesOn && before.reached().stream().noneMatch(this::isDroppedSince)) {
-        // This catalog may yet be put aside, or be the one that another has left behind.
-        tell.accept(furthestBeforeAnyFork(before.reached()));
-        return true;
+      if (!goesOn
+          && before.reached().stream().noneMatch(this::isDroppedSince)
+          && mark.filter(it -> office.consensus.mayHold(it.at())).isEmpty()) {
+        // This catalog may yet be put aside. No fence can rest on it, since it lacks the position.
+        requireOffice();
+        return Optional.of(furthestBeforeAnyFork(before.reached()));
       }
-      WitnessEntry entry = goesOn ? entryAfter(apart, lost, rivals) : withDropsAlone(apart);
-      if (!office.isHeld()) {
-        // A state that is being rebuilt is old, and the lead is given up before that begins.
-        throw PermacodeException.unavailable("This node no longer leads the catalog.");
-      }
-      if (goesOn) {
-        entry.dictionaries().forEach(it -> offered.put(it.dictionary(), it.head().version()));
-      }
-      isWriting = true;
-      String own =
-          files.add(
-              cluster, origin, office.scheduler.randomLong(), lateWrites.stamp(entry, before));
-      isWriting = false;
-      Set<String> expected = before.namesWithKin();
-      expected.add(own);
-      Contents after = SetApart.in(files.read(cluster, origin), identity).rest();
-      if (after.namesWithKin().equals(expected)
-          && !isNews(new Rivals(catalog, files, before, after), files)) {
-        if (identity == 0 && witness.isNamed()) {
-          adopt(files, cluster);
+      WitnessEntry entry = goesOn ? entryAfter(apart, lost, claims, rivals) : withDropsAlone(apart);
+      requireOffice();
+      boolean wasMarked = files.mark(before, witness.originOf(catalog));
+      if (claims.areNeededFor(entry) && !claims.areMadeFor(entry)) {
+        next =
+            write(before.record(), before.record().record().claiming(entry)).map(this::readAround);
+      } else if (!claims.areNeededFor(entry) || claims.press(entry)) {
+        Optional<ClusterRecord> written = confirm(before, entry);
+        if (written.isPresent()) {
+          boolean isListedAsBefore =
+              wasMarked && identity == catalog.witness() && before.oldEntries().isEmpty();
+          remembered =
+              written.filter(_ -> isListedAsBefore).map(it -> all.with(all.own().with(it)));
+          return Optional.of(furthestBeforeAnyFork(entry.dictionaries()));
         }
-
-        tell.accept(furthestBeforeAnyFork(entry.dictionaries()));
-        files.deleteEntriesOf(before);
-        lateWrites.noteDeleted(before, own);
-        return true;
       }
-      // Nobody has been told of it, so it need not stop the other writer.
-      files.delete(own);
     }
+    throw PermacodeException.unavailable(
+        "Another cluster that shares a dictionary with this one keeps changing its record in "
+            + witness
+            + ". Pause its loads.");
+  }
+
+  private void requireOffice() {
+    if (!office.isHeld()) {
+      // A state that is being rebuilt is old, and the lead is given up before that begins.
+      throw PermacodeException.unavailable("This node no longer leads the catalog.");
+    }
+  }
+
+  private Optional<ClusterRecord> write(ClusterRecord old, WitnessRecord next) {
+    return old.replaceWith(next, office.scheduler);
+  }
+
+  /** Returns the record that has the entry, or nothing if another writer came between. */
+  private Optional<ClusterRecord> confirm(Contents before, WitnessEntry entry) {
+    ClusterRecord old = before.record();
+    if (old.mark().isEmpty()) {
+      // A leader that was fenced out of a record that has since been lost must not found another.
+      office.barrier();
+    }
+    // After the entry was made, so that it covers that, and in this leader's term.
+    Position at = office.consensus.committed();
+    requireOffice();
+    boolean adopts = witness.isNamed() && catalog.witness() == 0;
+    long label = adopts ? office.scheduler.randomLong() | 1 : catalog.witness();
+
+    WitnessRecord record =
+        old.record().confirming(entry, new StoredPosition(at.term(), at.index()), label);
+    Optional<ClusterRecord> written = write(old, record);
+    if (written.isPresent() && adopts) {
+      // The label comes last, so that a record which was lost meanwhile is seen to be missing.
+      files.label(before.cluster(), label);
+      office.await(office.submitInThisTerm(new Command.Witness(label)));
+    }
+    if (written.isPresent() && !before.oldEntries().isEmpty()) {
+      // While these are there, a lost record could be founded from them again. So only a write
+      // that follows their end confirms anything.
+      before.oldEntries().forEach(files::delete);
+      written = write(written.get(), record);
+    }
+    return written.filter(it -> !it.mayBeARefill());
   }
 
   private Map<Long, Reached> furthestBeforeAnyFork(List<Reached> records) {
@@ -157,19 +213,14 @@ final class WitnessRound {
         .toList();
   }
 
-  private boolean isNews(Rivals rivals, WitnessFiles files) {
-    return rivals.flagIn(files)
-        || !forks.keySet().containsAll(rivals.forks().keySet())
-        || rivals.newStops().stream().anyMatch(it -> !catalog.state(it.dictionary()).isStopped());
-  }
-
-  private WitnessEntry entryAfter(SetApart before, List<Reached> lost, Rivals rivals) {
+  private WitnessEntry entryAfter(
+      SetApart before, List<Reached> lost, Claims claims, Rivals rivals) {
     List<Reached> seen = before.rest().reachedWithKin();
     List<Reached> own = before.rest().reached();
     List<Reached> reached =
         standing.toReplace(seen).stream()
             .filter(it -> fork(it.dictionary()).isEmpty())
-            .map(rivals::withItsTurn)
+            .map(it -> claims.withItsTurn(it, rivals))
             .toList();
     // One that was dropped since the judgement is in neither list yet.
     Stream<Reached> dropped = seen.stream().filter(standing::isDropped).map(Reached::asDropped);
@@ -203,20 +254,16 @@ final class WitnessRound {
         apart.ids());
   }
 
-  /** The newest version that this leader has tried to write. A write that fails may have landed. */
-  long lastOffered(long dictionary) {
-    return offered.getOrDefault(dictionary, 0L);
+  /**
+   * By the last round: why the dictionary can't be resumed while another cluster's file is unread.
+   */
+  Optional<PermacodeException> doubtAbout(DictionarySpec spec) {
+    return lastRead.flatMap(it -> it.doubtAbout(spec.id(), spec.origin()));
   }
 
-  /** Whether the last write has failed, or is still running. */
-  boolean isWriting() {
-    return isWriting;
-  }
-
-  private void adopt(WitnessFiles files, long cluster) {
-    long identity = office.scheduler.randomLong() | 1;
-    files.label(cluster, identity);
-    office.await(office.submitInThisTerm(new Command.Witness(identity)));
+  /** By the last round: what each cluster with another origin has had. */
+  Collection<List<Reached>> ofStrangers() {
+    return lastRead.map(it -> it.strangers().reached()).orElse(List.of());
   }
 
   /** Stops what could give a code again. Returns what the next entry must carry on. */

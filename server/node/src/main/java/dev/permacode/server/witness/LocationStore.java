@@ -4,6 +4,7 @@ import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
+import dev.permacode.store.SwapFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -62,14 +63,15 @@ public final class LocationStore implements WitnessStore {
   }
 
   @Override
-  public void create(String name, byte[] bytes) {
+  public boolean create(String name, byte[] bytes) {
     try {
       if (outer.isPresent()) {
         folder.makeLikeParent(Audience.EVERYONE);
         outer.get().flush();
       }
-      folder.resolve(name).create(Audience.EVERYONE, bytes);
+      boolean isNew = folder.resolve(name).create(Audience.EVERYONE, bytes);
       folder.flush();
+      return isNew;
     } catch (IOException e) {
       throw failure("write to", e);
     }
@@ -81,6 +83,33 @@ public final class LocationStore implements WitnessStore {
       folder.resolve(name).purge();
     } catch (IOException e) {
       throw failure("delete from", e);
+    }
+  }
+
+  @Override
+  public Optional<SwapFile.Revision> readRevision(String name) {
+    try {
+      return folder.resolve(name).asSwapFile().read();
+    } catch (IOException e) {
+      throw failure("read", e);
+    }
+  }
+
+  @Override
+  public Optional<String> swap(String name, Optional<String> tag, byte[] bytes) {
+    try {
+      return folder.resolve(name).asSwapFile().swap(tag, bytes);
+    } catch (IOException e) {
+      throw failure("write to", e);
+    }
+  }
+
+  @Override
+  public boolean swapsIntoAGap(String name) {
+    try {
+      return folder.resolve(name).asSwapFile().swapsIntoAGap();
+    } catch (IOException e) {
+      throw failure("write to", e);
     }
   }
 

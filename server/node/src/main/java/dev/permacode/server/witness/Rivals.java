@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.records.Closure;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.records.WitnessRecord;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.WitnessFiles.Contents;
 import java.util.ArrayList;
@@ -16,22 +17,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The dictionaries in other clusters that have the origin of one of this catalog's: its original,
- * or a restore of its backup. All go on from the same codes, so only one may take loads.
+ * or a restore of its backup. All go on from the same codes, so only one may take loads. A resume
+ * takes it over by an {@linkplain OwnerFiles owner file}, and evicts the others: see {@link
+ * Claims}.
  */
 public final class Rivals {
   /**
    * @param confirmed the newest version of the catalog's that surely came before the rival's
-   * @param turn of the catalog's last resume
+   * @param turn the number of the catalog's last resume
+   * @param isGone whether the rival's record has been removed, and only its eviction tells of it
    */
   private record Rival(
-      DictionarySpec spec, Lineage own, Head confirmed, long turn, String file, Reached theirs) {
+      DictionarySpec spec,
+      Lineage own,
+      Head confirmed,
+      long turn,
+      String file,
+      Reached theirs,
+      boolean isGone) {
     long size() {
       return theirs.head().size();
     }
@@ -48,7 +59,7 @@ public final class Rivals {
       return !own.isResumedAfter(size() + 1)
           && confirmed.size() <= size()
           && isResumedApart()
-          && theirs.turn() > turn;
+          && theirs.turn() >= turn;
     }
 
     private boolean isResumedApart() {
@@ -68,7 +79,7 @@ public final class Rivals {
 
     Optional<Fork> fork() {
       long code = own.firstInUseAbove(confirmed.size());
-      boolean isFinal = code <= size() && !theirs.isDropped();
+      boolean isFinal = code <= size() && !theirs.isDropped() && !isGone;
       return code <= own.head().size() && (isFinal || hasTakenOver())
           ? Optional.of(Fork.withRival(spec.name(), confirmed.version(), code, file, isFinal))
           : Optional.empty();
@@ -77,16 +88,23 @@ public final class Rivals {
 
   private final Catalog catalog;
   private final Contents own;
-  private final Contents listed;
   private final SortedMap<String, WitnessEntry> strangers;
 
-  /** {@code own} is what the witness had before this round's write. */
-  public Rivals(Catalog catalog, WitnessFiles files, Contents own, Contents listed) {
+  /** An eviction stands in for a record that can't be read. */
+  public Rivals(Catalog catalog, Contents own, WitnessFiles.Strangers found) {
     this.catalog = catalog;
     this.own = own;
-    this.listed = listed;
-    Set<Long> origins = byOrigin(catalog).keySet();
-    this.strangers = files.readStrangers(listed, origins);
+    this.strangers = new TreeMap<>(found.entries());
+    Stream.concat(Stream.of(own.record()), own.recordsOfKin().stream())
+        .flatMap(it -> it.record().evictions().stream())
+        .filter(it -> !found.entries().containsKey(ClusterRecord.nameOf(it.cluster())))
+        .collect(
+            Collectors.groupingBy(
+                it -> ClusterRecord.nameOf(it.cluster()),
+                Collectors.mapping(WitnessRecord.Eviction::copy, Collectors.toList())))
+        .forEach(
+            (file, copies) ->
+                strangers.put(file, new WitnessEntry(copies, List.of(), new long[0])));
   }
 
   /** A restore that has yet to be resumed gives no codes, and its resume answers for the rest. */
@@ -97,27 +115,6 @@ public final class Rivals {
           .filter(it -> !catalog.state(it.id()).isUnresumedRestore())
           .collect(Collectors.toMap(DictionarySpec::origin, it -> it));
     }
-  }
-
-  /**
-   * Tells the others whose entries they must not miss. Returns whether a flag is new, and so the
-   * round must begin again: a rival can hide from one more read, but flags itself as it does.
-   */
-  public boolean flagIn(WitnessFiles files) {
-    return files.flag(
-        listed,
-        byOrigin(catalog).values().stream()
-            .filter(this::isContested)
-            .map(DictionarySpec::origin)
-            .collect(Collectors.toSet()));
-  }
-
-  /** An original that is ahead counts too, since its restore must read that to stop itself. */
-  private boolean isContested(DictionarySpec spec) {
-    return spec.isRestored()
-        || !listed.contestants(Set.of(spec.origin())).isEmpty()
-        || WitnessFiles.reachedIn(strangers.values()).stream()
-            .anyMatch(it -> it.origin() == spec.origin() && it.dictionary() != spec.id());
   }
 
   /** For each dictionary that has to give way, unless it has stopped for those codes already. */
@@ -149,23 +146,24 @@ public final class Rivals {
     return forks;
   }
 
-  public Reached withItsTurn(Reached record) {
-    return record.withTurn(turnOf(record.dictionary(), record.origin(), record.resumptions()));
-  }
-
-  /** A resume comes after those that the witness has when it is first written there. */
-  private long turnOf(long dictionary, long origin, long[] resumptions) {
-    return own.reached().stream()
+  /** The number of the resume that has these ids last, if the record has it or claims it. */
+  OptionalLong turnOf(long dictionary, long[] resumptions) {
+    return Stream.concat(
+            own.reached().stream(),
+            own.record().record().claim().stream().flatMap(it -> it.dictionaries().stream()))
         .filter(it -> it.dictionary() == dictionary && Arrays.equals(it.resumptions(), resumptions))
         .mapToLong(Reached::turn)
+        .max();
+  }
+
+  /** The highest of any copy, which an earlier release may have given with no owner file. */
+  long highestTurnOf(long origin) {
+    return Stream.concat(
+            own.reachedWithKin().stream(), WitnessFiles.reachedIn(strangers.values()).stream())
+        .filter(it -> it.origin() == origin)
+        .mapToLong(Reached::turn)
         .max()
-        .orElseGet(
-            () ->
-                WitnessFiles.reachedIn(strangers.values()).stream()
-                    .filter(it -> it.origin() == origin && !it.isFreshRestore())
-                    .mapToLong(it -> it.turn() + 1)
-                    .max()
-                    .orElse(0));
+        .orElse(0);
   }
 
   private List<Rival> all() {
@@ -181,8 +179,11 @@ public final class Rivals {
               DictionarySpec spec = byOrigin.get(theirs.origin());
               if (spec != null && hasGoneItsOwnWay(theirs, spec.id()) && !isDroppedSince(theirs)) {
                 Lineage lineage = catalog.lineage(spec.id());
-                long turn = turnOf(spec.id(), spec.origin(), Standing.resumptionsOf(lineage));
-                all.add(new Rival(spec, lineage, confirmed(spec.id()), turn, file, theirs));
+                // A resume that has no number yet will come after all that there are.
+                long turn =
+                    turnOf(spec.id(), Standing.resumptionsOf(lineage)).orElse(Long.MAX_VALUE);
+                boolean isGone = !own.strangers().contains(file);
+                all.add(new Rival(spec, lineage, confirmed(spec.id()), turn, file, theirs, isGone));
               }
             }
           });
@@ -190,7 +191,7 @@ public final class Rivals {
     return all;
   }
 
-  /** A drop is confirmed before the entry that it replaces is deleted. */
+  /** A claim of a drop stands beside the entry that it replaces. */
   private boolean isDroppedSince(Reached theirs) {
     return !theirs.isDropped()
         && WitnessFiles.reachedIn(strangers.values()).stream()
@@ -209,8 +210,8 @@ public final class Rivals {
   }
 
   /**
-   * An entry stays until a later round has succeeded. So the oldest is safe, while a newer one may
-   * be that of a leader who died before it could see the rival's.
+   * Of format 5's entries only the oldest is safe, since a newer one may be that of a leader who
+   * died before it could see the rival's.
    */
   private Head confirmed(long dictionary) {
     Comparator<Head> byVersion = Comparator.comparingLong(Head::version);

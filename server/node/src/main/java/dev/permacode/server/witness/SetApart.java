@@ -31,26 +31,23 @@ public record SetApart(Contents rest, long[] ids) {
             (name, theirs) -> {
               boolean isOfThatHistory =
                   !listed.contains(ONLY_THESE)
-                      || listed.contains(WitnessFiles.idOf(name))
+                      || idsOf(name).anyMatch(listed::contains)
                       || Arrays.stream(theirs.apart()).anyMatch(it -> it == all.cluster());
               if (all.vouchesAs(identity)
                   && listed.contains(WitnessFiles.clusterOf(name))
                   && isOfThatHistory) {
-                LongStream.of(ONLY_THESE, WitnessFiles.clusterOf(name), WitnessFiles.idOf(name))
+                LongStream.concat(
+                        LongStream.of(ONLY_THESE, WitnessFiles.clusterOf(name)), idsOf(name))
                     .forEach(next::add);
               } else {
                 heeded.put(name, theirs);
               }
             });
-    return new SetApart(
-        new Contents(
-            all.cluster(),
-            all.names(),
-            all.entries(),
-            heeded,
-            all.damaged(),
-            all.strangers(),
-            all.flags()),
-        next.stream().mapToLong(Long::longValue).toArray());
+    return new SetApart(all.withKin(heeded), next.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  /** A record has no id, since any later history at its addresses has the same file. */
+  private static LongStream idsOf(String name) {
+    return WitnessFiles.isEntry(name) ? LongStream.of(WitnessFiles.idOf(name)) : LongStream.empty();
   }
 }

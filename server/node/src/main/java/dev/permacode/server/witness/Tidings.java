@@ -28,7 +28,7 @@ public final class Tidings {
     ErasureFiles.Listing lists = erasures.list();
     WitnessFiles.Contents all = files.read(cluster, 0);
     Map<String, WitnessEntry> entries =
-        all.entries().isEmpty() ? files.readStrangers(all, Set.of()) : all.entries();
+        all.entries().isEmpty() ? files.readStrangers(all).entries() : all.entries();
     List<Reached> records = new ArrayList<>();
     for (WitnessEntry entry : entries.values()) {
       Set<Long> present =

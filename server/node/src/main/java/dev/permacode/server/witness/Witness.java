@@ -1,6 +1,9 @@
 package dev.permacode.server.witness;
 
+import dev.permacode.consensus.Register;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.legacy.ContestedFlags;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -51,6 +54,36 @@ public final class Witness {
   /** For one task at a time. */
   public WitnessFiles files() {
     return new WitnessFiles(store);
+  }
+
+  /** For the catalog's voters, which go by a record only while it counts. */
+  public Register register(Scheduler chance) {
+    return (cluster, change) -> {
+      while (true) {
+        ClusterRecord file = files().readRecord(cluster);
+        Optional<Register.Mark> mark =
+            file.mark().filter(_ -> isNamed == (file.record().label() != 0) && file.isLabelled());
+        Optional<Register.Mark> next =
+            mark.map(it -> new Register.Mark(change.applyAsLong(it), it.at()));
+        if (next.equals(mark)
+            || file.replaceWith(file.record().withTerm(next.orElseThrow().term()), chance)
+                .filter(it -> !it.mayBeARefill())
+                .isPresent()) {
+          return next;
+        }
+      }
+    };
+  }
+
+  public OwnerFiles owners() {
+    return new OwnerFiles(store);
+  }
+
+  /**
+   * Makes any of that origin's copies that an earlier release runs wait for this cluster's marker.
+   */
+  void flagAsContested(long cluster, long origin) {
+    store.create(ContestedFlags.nameOf(cluster, origin), new byte[0]);
   }
 
   public ErasureFiles erasures() {

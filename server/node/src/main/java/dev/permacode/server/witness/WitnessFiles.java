@@ -1,17 +1,17 @@
 package dev.permacode.server.witness;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.records.WitnessRecord;
+import dev.permacode.server.legacy.LateWrites;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,51 +22,53 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A witness's files, none of which is ever changed. CLUSTER-ID-ORIGIN.entry is a {@link
- * WitnessEntry}, and the empty CLUSTER-ID.witness gives the witness the identity by which the
- * catalog knows it. The empty CLUSTER-ORIGIN.contested flags a dictionary that another cluster may
- * have too.
+ * What a witness has of each cluster.
+ *
+ * <ul>
+ *   <li>CLUSTER-record is its {@link ClusterRecord}.
+ *   <li>The empty CLUSTER-ID.witness is a <em>label</em>. It gives the witness the identity by
+ *       which the catalog knows it.
+ *   <li>CLUSTER-ID-ORIGIN.entry is a {@link WitnessEntry} of format 5 or earlier. With the id 0 it
+ *       is a <em>marker</em>, whose name tells the cluster's origin, and whose format stops those
+ *       releases.
+ * </ul>
  */
 public final class WitnessFiles {
   private static final String ENTRY = ".entry";
   private static final String LABEL = ".witness";
-  private static final int MOST_TRIES = 5;
-  private static final String CONTESTED = ".contested";
-  private static final Pattern FLAG = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.contested");
   private static final Pattern NAME =
-      Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){1,2}\\.(entry|witness)");
+      Pattern.compile("[0-9a-f]{16}(-record|(-[0-9a-f]{16}){1,2}\\.(entry|witness|contested))");
 
   private final WitnessStore store;
   private final Set<Long> lookedFor = new TreeSet<>();
-  private final Map<String, WitnessEntry> known = new HashMap<>();
 
-  /** The strangers whose last entry that was read had a dictionary of an origin that mattered. */
-  private final Set<Long> sharers = new TreeSet<>();
+  /** Entries never change, so each is read once. */
+  private final Map<String, WitnessEntry> known = new HashMap<>();
 
   /**
    * What the witness had of one cluster.
    *
-   * @param names of all of its files
-   * @param entries those that can be read, by name
-   * @param kin the entries of other clusters with its origin: those that it was copied or moved
-   *     from or to
-   * @param damaged the names of its entries and theirs that can't be read
-   * @param strangers the names of all other entries
-   * @param flags its own and the strangers'
+   * @param listing the names of all clusters' files
+   * @param entries what it has confirmed, by the name of the file
+   * @param kin the same, with any claim, of other clusters with its origin: those that it was
+   *     copied or moved from or to
+   * @param damaged the names of its files and theirs that can't be read
+   * @param strangers the names of all other clusters' records and entries
    */
   public record Contents(
       long cluster,
-      Set<String> names,
+      Set<String> listing,
+      ClusterRecord record,
       SortedMap<String, WitnessEntry> entries,
       SortedMap<String, WitnessEntry> kin,
+      List<ClusterRecord> recordsOfKin,
       Set<String> damaged,
-      List<String> strangers,
-      List<String> flags) {
+      List<String> strangers) {
     /** Whether it is the witness of that identity, and whole. An empty one proves nothing. */
     public boolean vouchesAs(long identity) {
-      return names.contains(name(cluster, identity, LABEL))
+      return listing.contains(labelOf(cluster, identity))
           && !entries.isEmpty()
-          && Collections.disjoint(names, damaged);
+          && damaged.stream().noneMatch(name -> clusterOf(name) == cluster);
     }
 
     /** All that the entries say. */
@@ -94,20 +96,44 @@ public final class WitnessFiles {
       return gone;
     }
 
-    /** The other clusters that have flagged one of these origins. */
-    Set<Long> contestants(Set<Long> origins) {
-      return flags.stream()
-          .filter(it -> origins.contains(idOf(it)))
-          .map(WitnessFiles::clusterOf)
-          .filter(other -> other != cluster)
-          .collect(Collectors.toSet());
+    /** The cluster's own files of format 5 or earlier, which its record is to replace. */
+    public List<String> oldEntries() {
+      return listing.stream().filter(name -> clusterOf(name) == cluster && isEntry(name)).toList();
     }
 
-    public Set<String> namesWithKin() {
-      Set<String> all = new TreeSet<>(names);
-      all.addAll(kin.keySet());
-      all.addAll(damaged);
-      return all;
+    Contents withKin(SortedMap<String, WitnessEntry> heeded) {
+      List<ClusterRecord> records =
+          recordsOfKin.stream().filter(it -> heeded.containsKey(it.name())).toList();
+      return new Contents(cluster, listing, record, entries, heeded, records, damaged, strangers);
+    }
+
+    /** After a write that has left no older entry. */
+    public Contents with(ClusterRecord written) {
+      SortedMap<String, WitnessEntry> confirmed = new TreeMap<>();
+      written.confirmed().ifPresent(entry -> confirmed.put(written.name(), entry));
+      return new Contents(
+          cluster, listing, written, confirmed, kin, recordsOfKin, Set.of(), strangers);
+    }
+  }
+
+  /**
+   * What the witness had of the clusters with other origins.
+   *
+   * @param entries with any claims, by the name of the file
+   * @param unread why a file could not be read, by its name
+   */
+  public record Strangers(
+      SortedMap<String, WitnessEntry> entries,
+      List<ClusterRecord> records,
+      SortedMap<String, PermacodeException> unread) {
+    /** All that the entries say, by cluster. */
+    public Collection<List<Reached>> reached() {
+      Map<Long, List<Reached>> all = new TreeMap<>();
+      entries.forEach(
+          (name, entry) ->
+              all.computeIfAbsent(clusterOf(name), _ -> new ArrayList<>())
+                  .addAll(reachedIn(List.of(entry))));
+      return all.values();
     }
   }
 
@@ -119,8 +145,9 @@ public final class WitnessFiles {
     return NAME.matcher(name).matches();
   }
 
-  private static String name(long cluster, long id, String ending) {
-    return "%016x-%016x%s".formatted(cluster, id, ending);
+  /** Whether it is an entry of format 5 or earlier. */
+  public static boolean isEntry(String name) {
+    return name.endsWith(ENTRY) && idOf(name) != 0;
   }
 
   static List<Reached> reachedIn(Collection<WitnessEntry> entries) {
@@ -129,11 +156,11 @@ public final class WitnessFiles {
         .toList();
   }
 
-  static long clusterOf(String name) {
+  public static long clusterOf(String name) {
     return HexFormat.fromHexDigitsToLong(name, 0, 16);
   }
 
-  static long idOf(String name) {
+  public static long idOf(String name) {
     return HexFormat.fromHexDigitsToLong(name, 17, 33);
   }
 
@@ -141,49 +168,76 @@ public final class WitnessFiles {
     return "-%016x%s".formatted(origin, ENTRY);
   }
 
-  /** Without an origin, which is 0, it has no kin. */
-  public Contents read(long cluster, long origin) {
+  static String labelOf(long cluster, long identity) {
+    return "%016x-%016x%s".formatted(cluster, identity, LABEL);
+  }
+
+  public Set<String> list() {
+    return store.names().stream()
+        .filter(WitnessFiles::isOne)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public ClusterRecord readRecord(long cluster) {
     if (!lookedFor.contains(cluster)) {
       store.lookFor("%016x-".formatted(cluster));
       lookedFor.add(cluster);
     }
+    return ClusterRecord.read(store, cluster);
+  }
+
+  /** Without an origin, which is 0, it has no kin. */
+  public Contents read(long cluster, long origin) {
+    return readAround(readRecord(cluster), origin);
+  }
+
+  /**
+   * Reads all else after the cluster's own record. A cluster whose claim this misses then has yet
+   * to rewrite that record, and so fails the next write of it.
+   */
+  public Contents readAround(ClusterRecord own, long origin) {
+    long cluster = own.cluster();
     while (true) {
-      Set<String> all = store.names();
-      known.keySet().retainAll(all);
-      Set<String> names = new TreeSet<>();
+      Set<String> listing = list();
+      known.keySet().retainAll(listing);
+      Set<Long> relatives = new TreeSet<>();
+      listing.stream()
+          .filter(name -> origin != 0 && name.endsWith(entryEnding(origin)))
+          .forEach(name -> relatives.add(clusterOf(name)));
       SortedMap<String, WitnessEntry> entries = new TreeMap<>();
       SortedMap<String, WitnessEntry> kin = new TreeMap<>();
+      List<ClusterRecord> recordsOfKin = new ArrayList<>();
       Set<String> damaged = new TreeSet<>();
+      List<String> strangers = new ArrayList<>();
       boolean isWhole = true;
-      for (String name : all.stream().filter(WitnessFiles::isOne).sorted().toList()) {
+      for (String name :
+          listing.stream().filter(it -> isEntry(it) || ClusterRecord.isOne(it)).toList()) {
         if (clusterOf(name) == cluster) {
-          names.add(name);
-          isWhole = isWhole && (!name.endsWith(ENTRY) || fetch(name, entries, damaged));
-        } else if (origin != 0 && name.endsWith(entryEnding(origin))) {
-          isWhole = isWhole && fetch(name, kin, damaged);
+          isWhole = isWhole && (ClusterRecord.isOne(name) || fetchEntry(name, entries, damaged));
+        } else if (relatives.contains(clusterOf(name))) {
+          isWhole = isWhole && fetch(name, kin, recordsOfKin, damaged);
+        } else {
+          strangers.add(name);
         }
       }
-      // An entry is deleted only once another has replaced it, which the next listing shows.
+      LateWrites.among(entries).forEach(entries::remove);
+      own.confirmed().ifPresent(entry -> entries.put(own.name(), entry));
+      if (own.isDamaged()) {
+        damaged.add(own.name());
+      }
+      // An entry is deleted only once a record has replaced it, which the next listing shows.
       if (isWhole) {
-        return new Contents(
-            cluster,
-            names,
-            entries,
-            kin,
-            damaged,
-            strangersIn(all, cluster, origin),
-            flagsIn(all, kin.keySet()));
-      } else if (store.names().equals(all)) {
+        return new Contents(cluster, listing, own, entries, kin, recordsOfKin, damaged, strangers);
+      } else if (list().equals(listing)) {
         throw PermacodeException.unavailable(
             "The witness " + store + " lists a file that can't be opened.");
       }
     }
   }
 
-  /** The same, but a relative's damaged entry is no better than a witness that is down. */
-  public Contents readWithSoundKin(long cluster, long origin) {
-    Contents contents = read(cluster, origin);
-    damageBeyond(cluster, contents)
+  /** A relative's damaged file is no better than a witness that is down. */
+  public Contents requireSoundKin(Contents contents) {
+    damageBeyond(contents.cluster(), contents)
         .ifPresent(
             damage -> {
               throw PermacodeException.unavailable(damage);
@@ -191,93 +245,30 @@ public final class WitnessFiles {
     return contents;
   }
 
-  /** Of every cluster but this one and its kin. */
-  public List<Contents> ofStrangers(long own, long origin) {
-    return strangersIn(store.names(), own, origin).stream()
-        .map(WitnessFiles::clusterOf)
-        .distinct()
-        .map(cluster -> read(cluster, 0))
-        .toList();
-  }
-
-  private static List<String> flagsIn(Set<String> names, Set<String> kin) {
-    return names.stream()
-        .filter(FLAG.asMatchPredicate())
-        .filter(flag -> kin.stream().noneMatch(it -> clusterOf(it) == clusterOf(flag)))
-        .sorted()
-        .toList();
-  }
-
-  private static List<String> strangersIn(Set<String> names, long own, long origin) {
-    return names.stream()
-        .filter(name -> isOne(name) && name.endsWith(ENTRY) && clusterOf(name) != own)
-        .filter(name -> origin == 0 || !name.endsWith(entryEnding(origin)))
-        .sorted()
-        .toList();
-  }
-
   /**
-   * The strangers' entries that were listed. One that has been replaced is pursued only for a
-   * contestant, since a busy cluster can outrun every read. A damaged or unreadable one is left out
-   * too, unless its cluster is known to share a dictionary, so that one cluster can't stop all that
-   * share the store.
+   * One that can't be read is only named, so that one cluster can't stop all that share the store.
    */
-  public SortedMap<String, WitnessEntry> readStrangers(Contents listed, Set<Long> origins) {
-    NavigableSet<Long> unread = new TreeSet<>(listed.contestants(origins));
-    SortedMap<String, WitnessEntry> entries = new TreeMap<>();
-    List<String> wanted = listed.strangers();
-    for (int tries = 1; ; tries++) {
-      List<String> gone =
-          wanted.stream().filter(it -> !fetchStrangers(it, origins, entries)).toList();
-      // A listing may show neither an entry that is replaced meanwhile, nor the new one.
-      wanted.stream()
-          .map(WitnessFiles::clusterOf)
-          .filter(cluster -> gone.stream().noneMatch(it -> clusterOf(it) == cluster))
-          .forEach(unread::remove);
-      if (unread.isEmpty()) {
-        return entries;
-      } else if (tries == MOST_TRIES) {
-        throw PermacodeException.unavailable(
-            "Another cluster has had one of this one's dictionaries too, and its entry in the witness %s is gone, damaged, unreadable or changes too fast. Pause its loads, or drop the dictionary here. If that cluster or its dictionary is gone, and none of its codes can be given again here, move %016x-*.contested out of the witness."
-                .formatted(store, unread.first()));
+  public Strangers readStrangers(Contents listed) {
+    Strangers found = new Strangers(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
+    for (String name : listed.strangers()) {
+      try {
+        Set<String> damaged = new TreeSet<>();
+        if (!fetch(name, found.entries, found.records, damaged) && isEntry(name)) {
+          fetch(ClusterRecord.nameOf(clusterOf(name)), found.entries, found.records, damaged);
+        }
+        damaged.forEach(it -> found.unread.put(it, PermacodeException.invalid(adviceOnDamage(it))));
+      } catch (PermacodeException e) {
+        if (e.kind() != PermacodeException.Kind.TOO_NEW) {
+          e.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
+        }
+        found.unread.put(name, e);
       }
-      wanted =
-          strangersIn(store.names(), listed.cluster(), 0).stream()
-              .filter(it -> unread.contains(clusterOf(it)))
-              .toList();
     }
+    return found;
   }
 
-  /** Returns whether it was read. */
-  private boolean fetchStrangers(String name, Set<Long> origins, Map<String, WitnessEntry> into) {
-    try {
-      Set<String> damaged = new TreeSet<>();
-      fetch(name, into, damaged);
-      if (!damaged.isEmpty()) {
-        throw PermacodeException.unavailable(adviceOnDamage(name));
-      }
-    } catch (PermacodeException e) {
-      if (e.kind() != PermacodeException.Kind.TOO_NEW) {
-        e.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
-      }
-      if (sharers.contains(clusterOf(name))) {
-        throw e;
-      }
-    }
-    WitnessEntry entry = into.get(name);
-    if (entry == null) {
-      return false;
-    } else if (entry.dictionaries().stream()
-        .anyMatch(it -> origins.contains(it.origin()) && !it.isFreshRestore())) {
-      sharers.add(clusterOf(name));
-    } else {
-      sharers.remove(clusterOf(name));
-    }
-    return true;
-  }
-
-  /** What to tell people if an entry of any cluster but this one is damaged. */
-  public Optional<String> damageBeyond(long cluster, Contents contents) {
+  /** What to tell people if a file of any cluster but this one is damaged. */
+  private Optional<String> damageBeyond(long cluster, Contents contents) {
     return contents.damaged().stream()
         .filter(name -> clusterOf(name) != cluster)
         .findFirst()
@@ -289,8 +280,27 @@ public final class WitnessFiles {
         .formatted(name, store);
   }
 
-  /** Returns false if the file has gone. */
-  private boolean fetch(String name, Map<String, WitnessEntry> into, Set<String> damaged) {
+  /** For another cluster's record or entry. Returns false if the file has gone. */
+  private boolean fetch(
+      String name,
+      Map<String, WitnessEntry> into,
+      List<ClusterRecord> records,
+      Set<String> damaged) {
+    if (isEntry(name)) {
+      return fetchEntry(name, into, damaged);
+    }
+    ClusterRecord file = ClusterRecord.read(store, clusterOf(name));
+    if (file.isDamaged()) {
+      damaged.add(name);
+    } else if (file.exists()) {
+      into.put(name, file.record().entryWithClaim());
+      records.add(file);
+    }
+    // A folder that has been emptied is listed, and is no record.
+    return true;
+  }
+
+  private boolean fetchEntry(String name, Map<String, WitnessEntry> into, Set<String> damaged) {
     WitnessEntry entry = known.get(name);
     if (entry == null) {
       byte[] bytes = store.read(name).orElse(null);
@@ -310,48 +320,29 @@ public final class WitnessFiles {
     return true;
   }
 
-  /** Returns the new file's name. */
-  public String add(long cluster, long origin, long id, WitnessEntry entry) {
-    String name = name(cluster, id, entryEnding(origin));
-    store.create(name, Frame.encode(WitnessEntry.class, entry, FormatLevel.newest()));
-    known.put(name, entry);
-    return name;
-  }
-
-  /** With a file as large as an entry, which nobody reads. */
+  /** With a file as large as the record, which nobody reads. */
   void tryWriting(Contents present, long id) {
-    String name = name(present.cluster(), id, ".trial");
-    WitnessEntry sample = new WitnessEntry(present.reached(), List.of(), new long[0]);
-    store.create(name, Frame.encode(WitnessEntry.class, sample, FormatLevel.newest()));
+    String name = "%016x-%016x.trial".formatted(present.cluster(), id);
+    store.create(name, ClusterRecord.encode(present.record().record()));
     store.delete(name);
   }
 
-  /** Returns whether any is new. A flag outlasts its dictionary, as the codes do. */
-  boolean flag(Contents listed, Set<Long> contested) {
-    List<String> lacked =
-        contested.stream()
-            .sorted()
-            .map(origin -> name(listed.cluster(), origin, CONTESTED))
-            .filter(name -> !listed.entries().isEmpty() && !listed.flags().contains(name))
-            .toList();
-    lacked.forEach(name -> store.create(name, new byte[0]));
-    return !lacked.isEmpty();
+  /** Writes the cluster's marker, unless it was listed. Returns whether it was. */
+  public boolean mark(Contents listed, long origin) {
+    String marker = "%016x-%016x%s".formatted(listed.cluster(), 0, entryEnding(origin));
+    boolean isListed = listed.listing().contains(marker);
+    if (!isListed) {
+      store.create(marker, ClusterRecord.encode(WitnessRecord.BLANK));
+    }
+    return isListed;
   }
 
-  static String labelOf(long cluster, long identity) {
-    return name(cluster, identity, LABEL);
-  }
-
+  /** Labels stay, since a leader that has been replaced may not know the newest. */
   public void label(long cluster, long identity) {
-    store.create(name(cluster, identity, LABEL), new byte[0]);
+    store.create(labelOf(cluster, identity), new byte[0]);
   }
 
   public void delete(String name) {
     store.delete(name);
-  }
-
-  /** Labels stay, since a leader that has been replaced may not know the newest. */
-  public void deleteEntriesOf(Contents replaced) {
-    replaced.names().stream().filter(name -> name.endsWith(ENTRY)).forEach(store::delete);
   }
 }

@@ -1,5 +1,7 @@
 package dev.permacode.server.witness;
 
+import dev.permacode.store.SwapFile;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,8 +32,22 @@ public final class WitnessInMemory implements WitnessStore {
   }
 
   @Override
-  public void create(String name, byte[] bytes) {
-    files.putIfAbsent(name, bytes);
+  public boolean create(String name, byte[] bytes) {
+    return files.putIfAbsent(name, bytes) == null;
+  }
+
+  @Override
+  public Optional<SwapFile.Revision> readRevision(String name) {
+    return read(name).map(bytes -> new SwapFile.Revision(bytes, Arrays.toString(bytes)));
+  }
+
+  @Override
+  public synchronized Optional<String> swap(String name, Optional<String> tag, byte[] bytes) {
+    if (!tag.equals(read(name).map(Arrays::toString))) {
+      return Optional.empty();
+    }
+    files.put(name, bytes);
+    return Optional.of(Arrays.toString(bytes));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.permacode.server.witness;
 
+import dev.permacode.store.SwapFile;
 import java.util.Optional;
 import java.util.Set;
 
@@ -26,12 +27,23 @@ public interface WitnessStore {
   Optional<byte[]> read(String name);
 
   /**
-   * Does nothing if the name is taken. The file appears whole or not at all, and then outlasts a
-   * power cut.
+   * Returns false, and does nothing, if the name is taken. The file appears whole or not at all,
+   * and then outlasts a power cut.
    */
-  void create(String name, byte[] bytes);
+  boolean create(String name, byte[] bytes);
 
   void delete(String name);
+
+  /** Reads a file that is changed by {@link #swap}. Empty if there is none. */
+  Optional<SwapFile.Revision> readRevision(String name);
+
+  /** As {@link SwapFile#swap}. A write whose call has failed may land at any later time. */
+  Optional<String> swap(String name, Optional<String> tag, byte[] bytes);
+
+  /** As {@link SwapFile#swapsIntoAGap}. */
+  default boolean swapsIntoAGap(String name) {
+    return false;
+  }
 
   /** The files in a folder of this one, which is made by the first that is created. */
   WitnessStore inside(String folder);

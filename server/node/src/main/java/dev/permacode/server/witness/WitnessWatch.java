@@ -31,9 +31,10 @@ public final class WitnessWatch {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /**
-   * Shorter than a leader's wait before it hands over, so no look from before its trouble counts.
+   * A leader waits longer than this before it hands over, so no look from before its trouble
+   * counts.
    */
-  private static final Duration PROOF_LASTS = PATIENCE.multipliedBy(2);
+  public static final Duration PROOF_LASTS = Duration.ofSeconds(4);
 
   private static final String IS_BEHIND =
       " lacks the newest versions. Either the leader can't write to it, or it is a copy: all nodes must see the same one.";
@@ -115,11 +116,7 @@ public final class WitnessWatch {
       return notTheClusters();
     }
     seen = standing.furthestHeld(contents.reached());
-    Map<Long, Long> last = standing.lastSeen(contents.reached());
-    new Rivals(catalog, files, contents, contents)
-        .forks()
-        .forEach((id, fork) -> last.computeIfPresent(id, (_, it) -> Math.min(it, fork.version())));
-    lastSeen = last;
+    lastSeen = standing.lastSeen(contents.reached());
     if (leaderCannotWrite) {
       files.tryWriting(contents, scheduler.randomLong());
     }
@@ -131,6 +128,20 @@ public final class WitnessWatch {
     return expected.passed() ? "Its witness " + witness + IS_BEHIND : "";
   }
 
+  /**
+   * With no leader: refuses a word that nothing is lost, if the witness has what the catalog lacks.
+   */
+  public void checkThatNothingIsLost() {
+    for (Reached seen : readAfresh(witness.files())) {
+      if (standing.lacks(seen)
+          && (catalog.has(seen.dictionary()) || !catalog.hasEverHad(seen.dictionary()))) {
+        throw PermacodeException.invalid(
+            "Something is lost: the witness has seen a change to '%s', with codes up to %d, that the voters which answer lack. Start the others. Failing that, resume each dictionary with --after."
+                .formatted(seen.name(), seen.head().size()));
+      }
+    }
+  }
+
   /** With no leader: refuses a resume for the codes in the witness, as a leader would. */
   public void check(CatalogRequest.Resume word, DictionarySpec spec) {
     List<Reached> records = readAfresh(witness.files());
@@ -138,7 +149,8 @@ public final class WitnessWatch {
     if (fork != null) {
       throw PermacodeException.invalid(fork.advice());
     }
-    LostHistory.requireAbove(standing.highestLostCode(spec, records), word.name(), word.after());
+    LostHistory.requireAbove(
+        standing.highestLostCode(spec, records), word.name(), word.after(catalog.head(spec.id())));
   }
 
   /** A retry takes up the reading that its first try left, so a slow store gets its time. */
@@ -156,7 +168,7 @@ public final class WitnessWatch {
             try {
               long cluster = consensus.identity();
               WitnessFiles.Contents all =
-                  files.readWithSoundKin(cluster, witness.originOf(catalog));
+                  files.requireSoundKin(files.read(cluster, witness.originOf(catalog)));
               fresh.complete(SetApart.in(all, catalog.witness()).rest().reachedWithKin());
             } catch (RuntimeException e) {
               fresh.completeExceptionally(e);

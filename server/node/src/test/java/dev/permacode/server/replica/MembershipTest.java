@@ -8,6 +8,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Settlement;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.FormatLevel;
@@ -83,6 +84,10 @@ class MembershipTest {
     Membership moved = startAndJoinAs(0, 3);
     IdentityFiles files = new IdentityFiles(new SystemScheduler(), new LocalDisk(folder));
     assertThat(files.read().cluster()).isOne();
+    moved.settleIn();
+    assertThat(files.read().cluster()).as("the witness lacks the move").isOne();
+
+    moved.noteSettlement(new Settlement(1, 0, new long[0]));
     moved.settleIn();
     assertThat(files.read().cluster()).isEqualTo(3);
   }

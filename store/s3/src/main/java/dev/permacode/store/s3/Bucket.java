@@ -59,7 +59,15 @@ final class Bucket {
   /** Some bytes of an object, with what the whole of it is. */
   record Slice(byte[] bytes, Status object) {}
 
+  /** How the store has been found to treat that condition of a write. */
+  enum IfMatch {
+    UNTRIED,
+    STRICT,
+    PASSES_A_MISSING_OBJECT
+  }
+
   final String name;
+  volatile IfMatch ifMatch = IfMatch.UNTRIED;
   private final Requests requests;
   private volatile boolean honoursIfNoneMatch;
   private volatile boolean hasDecidedARace;
@@ -77,8 +85,7 @@ final class Bucket {
   }
 
   /** Null if the store refuses in the way that is expected. */
-  private <R> @Nullable R send(
-      String key, Predicate<S3Exception> expected, Function<S3Client, R> request)
+  <R> @Nullable R send(String key, Predicate<S3Exception> expected, Function<S3Client, R> request)
       throws IOException {
     try {
       return requests.send(urlOf(key), request);
@@ -91,7 +98,7 @@ final class Bucket {
   }
 
   /** A balancer answers 404 too, while it has no store behind it. */
-  private static boolean isAbsent(S3Exception e) {
+  static boolean isAbsent(S3Exception e) {
     return ABSENT.contains(Requests.codeOf(e));
   }
 
@@ -378,7 +385,7 @@ final class Bucket {
         != null;
   }
 
-  private PutObjectRequest.Builder putOf(String key, byte[] bytes) {
+  PutObjectRequest.Builder putOf(String key, byte[] bytes) {
     return PutObjectRequest.builder().bucket(name).key(key).contentMD5(md5(bytes, bytes.length));
   }
 
@@ -392,7 +399,7 @@ final class Bucket {
   }
 
   /** The SDK's own ways copy the bytes. */
-  private static RequestBody body(byte[] bytes, int length) {
+  static RequestBody body(byte[] bytes, int length) {
     return RequestBody.fromContentProvider(
         () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
   }

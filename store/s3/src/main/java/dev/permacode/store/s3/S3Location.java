@@ -5,6 +5,7 @@ import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.Location.Status;
+import dev.permacode.store.SwapFile;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
@@ -158,7 +159,7 @@ final class S3Location implements Location {
   }
 
   /** To one who may list only some prefixes, S3 says "denied" of an absent key. */
-  private void requireAbsent(AccessDeniedException denial) throws IOException {
+  void requireAbsent(AccessDeniedException denial) throws IOException {
     var first = bucket.first(key);
     if (first != null && first.getKey().equals(key)) {
       throw denial;
@@ -310,6 +311,11 @@ final class S3Location implements Location {
   @Override
   public void purge() throws IOException {
     bucket.purge(key);
+  }
+
+  @Override
+  public SwapFile asSwapFile() {
+    return new ObjectSwap(this);
   }
 
   /** Each may hold a few megabytes. */

@@ -482,11 +482,7 @@ final class S3TrapsTest {
 
   @Test
   void aFileThatIsPurgedLeavesAVersionedBucketNothingToList() throws Exception {
-    minio.curl(
-        bucket + "?versioning=",
-        "-XPUT",
-        "-d",
-        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+    minio.keepVersionsIn(bucket);
     put("out/a");
     put("out/ab");
 

@@ -68,7 +68,7 @@ public final class Cluster implements Closeable {
   private final NettyTransport transport;
   private final Set<Class<?>> requestsSeen = ConcurrentHashMap.newKeySet();
   private final @Nullable Daemon gateway;
-  private final Operator operator;
+
   private int nodesMade;
 
   public Cluster(
@@ -128,8 +128,6 @@ public final class Cluster implements Closeable {
     if (has(Feature.WORKERS)) {
       addWorkers();
     }
-    Permacode console = connect(CLIENT_PLACES - 1, Duration.ofSeconds(15)).permacode;
-    this.operator = new Operator(console, size, nodes, recorder);
   }
 
   /**
@@ -365,7 +363,7 @@ public final class Cluster implements Closeable {
 
   @Override
   public void close() throws IOException {
-    operator.close();
+
     killAll();
     if (gateway != null) {
       gateway.kill();

@@ -26,7 +26,7 @@ public class Daemon {
   private final Path logFile;
   private final Recorder recorder;
   private @Nullable Process process;
-  private volatile long startMicros;
+
   private boolean paused;
   private boolean diskFull;
   private boolean stopping;
@@ -51,7 +51,7 @@ public class Daemon {
     noticeExit();
     mayExit = false;
     if (process == null) {
-      startMicros = recorder.now();
+
       Process started = command.start();
       Thread.ofPlatform().daemon().start(() -> keepLog(started));
       process = started;
@@ -90,10 +90,6 @@ public class Daemon {
           this + " exited: " + process.exitValue());
       process = null;
     }
-  }
-
-  boolean wasStartedAfter(long micros) {
-    return startMicros > micros;
   }
 
   public boolean hasLogged(String pattern) {

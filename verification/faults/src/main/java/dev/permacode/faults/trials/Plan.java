@@ -115,7 +115,7 @@ public record Plan(
 
   private static List<Plan> ofOperators() {
     return List.of(
-        new Plan("give-ups", 3, NEVER, GiveUps::inTurn, CREWS),
+        new Plan("silent-voters", 3, NEVER, SilentVoters::inTurn, CREWS),
         new Plan(
             "resume-old-catalogs",
             4,

@@ -102,7 +102,7 @@ final class Autopsy {
     return holds(shard, changes.size());
   }
 
-  private boolean holds(int shard, int version) {
+  boolean holds(int shard, int version) {
     Head empty = holdings.spec().emptyHead();
     List<Step> steps = new ArrayList<>();
     Head parent = empty;

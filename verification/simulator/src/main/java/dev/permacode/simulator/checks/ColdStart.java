@@ -16,7 +16,11 @@ import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.Violation;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,6 +37,47 @@ final class ColdStart {
 
   /** Reads every string of the versions both ways. Returns what went wrong, if anything did. */
   String failureToRead(Map<Ledger, Integer> versions) {
+    return failureOf(versions, (_, _) -> "");
+  }
+
+  /** The same, once an operator has done as the cluster advises. Loads must then go on too. */
+  String failureAfterAResume(Map<Ledger, Integer> versions) {
+    copy.world.allowLoggedErrors(true);
+    copy.world.runFor(Duration.ofSeconds(20));
+    return failureOf(
+        versions,
+        (client, ledger) -> {
+          resume(client, ledger);
+          long code =
+              client
+                  .dictionary(ledger.dictionary)
+                  .load(Strings.of(List.of("after the resume")))
+                  .codes()
+                  .get(0);
+          return code > ledger.size(versions.getOrDefault(ledger, 0))
+              ? ""
+              : "code " + code + " is given again";
+        });
+  }
+
+  private static void resume(Permacode client, Ledger ledger) {
+    Matcher gone =
+        Pattern.compile("--without ([^']+)'").matcher(client.status().problems().toString());
+    if (gone.find()) {
+      client.allowResumeWithout(Address.parseList(gone.group(1)).toArray(Address[]::new));
+    }
+    try {
+      client.resumeWithNothingLost();
+    } catch (PermacodeException refused) {
+      refused.rethrowUnless(PermacodeException.Kind.INVALID);
+      client.resumeUnderOldRule(ledger.dictionary, ledger.size(ledger.latest()));
+    }
+    // An import may have held it.
+    client.resume(ledger.dictionary);
+  }
+
+  private String failureOf(
+      Map<Ledger, Integer> versions, BiFunction<Permacode, Ledger, String> first) {
     SimProcess reader = copy.newClient("reader");
     reader.execute(
         () -> {
@@ -40,7 +85,10 @@ final class ColdStart {
               copy.connect(reader, ClientOptions.defaults().withTimeout(LIMIT.dividedBy(2)))) {
             failure =
                 versions.entrySet().stream()
-                    .map(each -> read(client, each.getKey(), each.getValue()))
+                    .map(
+                        each ->
+                            first.apply(client, each.getKey())
+                                + read(client, each.getKey(), each.getValue()))
                     .collect(Collectors.joining());
           } catch (PermacodeException e) {
             failure = e.getMessage();

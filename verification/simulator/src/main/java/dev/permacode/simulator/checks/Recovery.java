@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.server.catalog.LostHistory;
+import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Ledger;
@@ -79,6 +80,8 @@ public final class Recovery extends Check {
     allIsWell.await();
     await(() -> cluster.truth.ledgers().stream().flatMap(it -> flaws(it).stream()).toList());
     cluster.harmed.clear();
+    cluster.noteMoveOfAVoter(false);
+    cluster.coverage.reachIf(cluster.witness.fences() > 0, Case.VOTER_FENCED_OFF);
   }
 
   /** Runs the world until every page of the host's replicas can be read from its device. */

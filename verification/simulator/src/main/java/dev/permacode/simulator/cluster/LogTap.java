@@ -4,6 +4,10 @@ import dev.permacode.consensus.Archive;
 import dev.permacode.consensus.Consensus;
 import dev.permacode.consensus.Position;
 import dev.permacode.consensus.StateMachine;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.records.Attempt;
+import dev.permacode.records.WitnessRecord;
+import dev.permacode.server.catalog.Catalog;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.Violation;
@@ -20,7 +24,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Stands between every node's log and its catalog. The first node to apply a command tells the
@@ -32,9 +39,21 @@ public final class LogTap {
   private final List<byte[]> history = new ArrayList<>();
   private final boolean follows;
   private int restores;
+  private final BooleanSupplier mayLoseEntries;
+  private Witnessed witnessed =
+      new Witnessed(0, new Topology(0, 0, List.of(), List.of(), 0), 0, Set.of());
+  private boolean hasLostEntries;
+
+  /** The catalog as it was when the witness's record was sent, after that many commands. */
+  public record Witnessed(int commands, Topology topology, long lastAttempt, Set<Long> open) {
+    public boolean hasClosed(long attempt) {
+      return attempt <= lastAttempt && !open.contains(attempt);
+    }
+  }
 
   /** A cluster that starts from old disks can't be followed: its first commands are not seen. */
-  LogTap(World world, Truth truth, boolean follows) {
+  LogTap(World world, Truth truth, boolean follows, BooleanSupplier mayLoseEntries) {
+    this.mayLoseEntries = mayLoseEntries;
     this.follows = follows;
     this.world = world;
     this.truth = truth;
@@ -45,6 +64,29 @@ public final class LogTap {
     return restores;
   }
 
+  public Witnessed witnessed() {
+    return witnessed;
+  }
+
+  /** Whether a fence has left unwitnessed commands behind, which the {@link Truth} can't follow. */
+  public boolean hasLostEntries() {
+    return hasLostEntries;
+  }
+
+  Runnable onceWitnessed(WitnessRecord record) {
+    Catalog catalog = truth.catalog();
+    Witnessed now =
+        new Witnessed(
+            history.size(),
+            catalog.topology(),
+            catalog.lastAttempt(),
+            catalog.attempts().stream().map(Attempt::id).collect(Collectors.toSet()));
+    boolean isALeaders =
+        record.claim().isEmpty()
+            && record.at().filter(at -> at.term() == record.term()).isPresent();
+    return () -> witnessed = isALeaders && now.commands >= witnessed.commands ? now : witnessed;
+  }
+
   private void note(int place, byte[] step, Runnable tellTruth) {
     if (!follows || (place < history.size() && Arrays.equals(history.get(place), step))) {
       return;
@@ -53,6 +95,7 @@ public final class LogTap {
       if (place == history.size()) {
         history.add(step);
       } else if (!truth.isFrozen()) {
+        hasLostEntries = place >= witnessed.commands && mayLoseEntries.getAsBoolean();
         throw new Violation("OneLog", "two nodes applied different commands in place " + place);
       }
       tellTruth.run();

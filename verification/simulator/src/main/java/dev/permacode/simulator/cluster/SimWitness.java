@@ -5,11 +5,14 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
+import dev.permacode.records.WitnessRecord;
 import dev.permacode.server.witness.WitnessStore;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
+import dev.permacode.store.SwapFile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -18,8 +21,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -42,7 +47,11 @@ public final class SimWitness {
   /** Is told of each erasure's list as it lands, with its origin. */
   BiConsumer<Long, ErasureList> onList = (_, _) -> {};
 
+  /** Is told as a record is sent, and returns what is to be told if it lands. */
+  private Function<WitnessRecord, Runnable> onRecord = _ -> () -> {};
+
   private static final String LISTS = "erasures/";
+  private static final String RECORD = "-record";
 
   private final World world;
   private final SortedMap<String, byte[]> files = new TreeMap<>();
@@ -59,6 +68,15 @@ public final class SimWitness {
   private LongPredicate keepsListsOf = _ -> false;
   private Predicate<String> failsFirstListRead = _ -> false;
   private int writes;
+
+  private int fences;
+  private Optional<List<Runnable>> detained = Optional.empty();
+  private boolean takesLateWrites;
+  private boolean swapsIntoAGap;
+
+  /** The last records that could be fenced, if it has been emptied since. */
+  private final SortedMap<String, byte[]> lostRecords = new TreeMap<>();
+
   private Duration delay = Duration.ZERO;
 
   public SimWitness(World world) {
@@ -69,6 +87,7 @@ public final class SimWitness {
   public SimWitness copyTo(World elsewhere) {
     SimWitness copy = new SimWitness(elsewhere);
     copy.files.putAll(files);
+    copy.lostRecords.putAll(lostRecords);
     return copy;
   }
 
@@ -104,6 +123,44 @@ public final class SimWitness {
     int start = LISTS.length();
     return name.startsWith(LISTS)
         && keepsListsOf.test(HexFormat.fromHexDigitsToLong(name, start, start + 16));
+  }
+
+  public void watchRecords(Function<WitnessRecord, Runnable> watcher) {
+    onRecord = watcher;
+  }
+
+  /** From now on a swap that fails, or whose process dies, may land seconds later. */
+  public void takeLateWrites() {
+    takesLateWrites = true;
+  }
+
+  /** From now on a swap succeeds on a file that has gone, as in some releases of MinIO. */
+  public void swapIntoGaps() {
+    swapsIntoAGap = true;
+  }
+
+  /** Puts back what was emptied, unless a record has been founded since. Returns whether it did. */
+  public boolean putBackLostRecords() {
+    boolean isDue = !lostRecords.isEmpty() && records().allMatch(it -> it.at().isEmpty());
+    if (isDue) {
+      files.putAll(lostRecords);
+    }
+    lostRecords.clear();
+    return isDue;
+  }
+
+  /** From now on every swap fails, and its landing is added to this list. */
+  public List<Runnable> detainSwaps() {
+    detained = Optional.of(new ArrayList<>());
+    return detained.orElseThrow();
+  }
+
+  public void endDetention() {
+    detained = Optional.empty();
+  }
+
+  public int fences() {
+    return fences;
   }
 
   /** Adds this to each way of every call. */
@@ -149,10 +206,14 @@ public final class SimWitness {
     return writes;
   }
 
-  private Stream<WitnessEntry> entries() {
+  private Stream<WitnessRecord> records() {
     return files.entrySet().stream()
-        .filter(file -> file.getKey().endsWith(".entry"))
-        .map(file -> Frame.decode(WitnessEntry.class, file.getValue(), file.getKey()));
+        .filter(file -> file.getKey().endsWith(RECORD))
+        .map(file -> Frame.decode(WitnessRecord.class, file.getValue(), file.getKey()));
+  }
+
+  private Stream<WitnessEntry> entries() {
+    return records().map(WitnessRecord::entry);
   }
 
   /** The newest version of the dictionary that it tells of, or told of until it was emptied. */
@@ -173,6 +234,11 @@ public final class SimWitness {
           long term = emptiedInTerm.getAsLong();
           if (term != 0 && lastEmptied.getAndSet(term) != term) {
             entries().forEach(forgotten::add);
+            if (records().anyMatch(it -> it.at().isPresent())) {
+              lostRecords.clear();
+              lostRecords.putAll(files);
+              lostRecords.keySet().removeIf(name -> !name.endsWith(RECORD));
+            }
             files.keySet().removeIf(name -> !isKeptList(name));
           }
         };
@@ -219,6 +285,7 @@ public final class SimWitness {
 
     @Override
     public Set<String> names() {
+
       beforeListing.run();
       travel();
       Set<String> names = present();
@@ -229,6 +296,7 @@ public final class SimWitness {
 
     @Override
     public Optional<byte[]> read(String name) {
+
       travel();
       boolean isFirstList = name.endsWith(".erased") && !hasReadAList;
       hasReadAList |= isFirstList;
@@ -240,22 +308,92 @@ public final class SimWitness {
     }
 
     @Override
-    public void create(String name, byte[] bytes) {
+    public Optional<SwapFile.Revision> readRevision(String name) {
+      beforeListing.run();
+      Optional<byte[]> bytes = read(name);
+      travel();
+      return bytes.map(it -> new SwapFile.Revision(it.clone(), tagOf(it)));
+    }
+
+    private static String tagOf(byte[] bytes) {
+      return bytes.length + "-" + Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public Optional<String> swap(String name, Optional<String> tag, byte[] bytes) {
+      WitnessRecord record = Frame.decode(WitnessRecord.class, bytes, name);
+      Runnable landed = onRecord.apply(record);
+      if (detained.isPresent()) {
+        detained.get().add(() -> land(name, tag, bytes, landed));
+        throw PermacodeException.unavailable("The witness doesn't answer.");
+      }
+      AtomicBoolean hasArrived = new AtomicBoolean();
+      if (takesLateWrites && world.chance().oneIn(3)) {
+        world.after(
+            world.chance().millis(20, 8_000),
+            () -> {
+              boolean isStray = !process.isAlive() || health == Health.FAILING;
+              if (isStray && !cutOff.contains(process.host()) && !hasArrived.getAndSet(true)) {
+                land(name, tag, bytes, landed);
+              }
+            });
+      }
+      arriveToWrite();
+      boolean lands = !hasArrived.getAndSet(true) && land(name, tag, bytes, landed);
+      returnFromWrite();
+      return Optional.of(tagOf(bytes)).filter(_ -> lands);
+    }
+
+    private boolean land(String name, Optional<String> tag, byte[] bytes, Runnable landed) {
+      Optional<byte[]> old = Optional.ofNullable(inSight().get(name));
+      if (!old.map(View::tagOf).equals(tag) && !(old.isEmpty() && swapsIntoAGap)) {
+        return false;
+      }
+      inSight().put(name, bytes);
+      writes++;
+      WitnessRecord record = Frame.decode(WitnessRecord.class, bytes, name);
+      if (record.at().filter(at -> record.term() > at.term()).isPresent()
+          && record.claim().isEmpty()) {
+        fences++;
+      }
+      if (health != Health.UNMOUNTED && !unmountedOn.contains(process.host())) {
+        landed.run();
+      }
+      return true;
+    }
+
+    @Override
+    public boolean swapsIntoAGap(String name) {
+      return swapsIntoAGap;
+    }
+
+    private void arriveToWrite() {
+
       travel();
       if (readOnlyOn.contains(process.host())) {
         throw PermacodeException.unavailable("The witness is read-only.");
       }
-      inSight().putIfAbsent(prefix + name, bytes);
+    }
+
+    private void returnFromWrite() {
+      if (cutsOffWriters) {
+        cutOff.add(process.host());
+      }
+      travel();
+    }
+
+    @Override
+    public boolean create(String name, byte[] bytes) {
+      arriveToWrite();
+      boolean isNew = inSight().putIfAbsent(prefix + name, bytes) == null;
       writes++;
       if (name.endsWith(".erased")) {
         onList.accept(
             HexFormat.fromHexDigitsToLong(name, 0, 16),
             Frame.decode(ErasureList.class, bytes, name));
       }
-      if (cutsOffWriters) {
-        cutOff.add(process.host());
-      }
-      travel();
+      returnFromWrite();
+      return isNew;
     }
 
     @Override

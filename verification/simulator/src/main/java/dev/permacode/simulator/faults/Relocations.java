@@ -37,6 +37,12 @@ final class Relocations {
         .toList();
   }
 
+  private void noteMove() {
+    if (voterMoved) {
+      cluster.noteMoveOfAVoter(true);
+    }
+  }
+
   void endStorm() {
     voterMoved = false;
   }
@@ -50,6 +56,7 @@ final class Relocations {
     Host other = chance.pick(hosts);
     cluster.world.log("FAULT", () -> host.name() + " and " + other.name() + " swap disks");
     voterMoved |= host.isVoter() || other.isVoter();
+    noteMove();
     host.swapDrivesWith(other);
     within.accept(chance.millis(1, 3_000), host::startIfDown);
     within.accept(chance.millis(1, 3_000), other::startIfDown);
@@ -64,6 +71,7 @@ final class Relocations {
     Host host = chance.pick(movable);
     Drive.Image folder = host.drive().imageAfterPowerLoss();
     voterMoved |= host.isVoter();
+    noteMove();
     host.retire();
     boolean reused = !vacated.isEmpty() && chance.oneIn(2);
     Host next = reused ? cluster.addHost(vacated.removeLast(), folder) : cluster.addHost(folder);

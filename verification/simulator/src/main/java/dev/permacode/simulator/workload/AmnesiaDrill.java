@@ -82,7 +82,7 @@ public final class AmnesiaDrill {
     others.forEach(host -> host.stopWith(Drive.Image.EMPTY));
     restartAndAwaitHalt(workload);
     resumption.tryAnotherDictionary();
-    resumption.giveUp(others);
+    resumption.doWithout(others);
     awaitHalt(workload);
     cluster.coverage.reach(Case.LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS);
     return resumption;

@@ -109,11 +109,19 @@ final class Resumption {
                 "there is another dictionary"));
   }
 
-  /** A survivor that has restarted answers no read before that. */
-  void giveUp(List<Host> voters) {
+  /**
+   * A survivor that has restarted, and lacks the witness's position, answers no read before that.
+   */
+  void doWithout(List<Host> voters) {
     Address[] addresses = voters.stream().map(Host::address).toArray(Address[]::new);
     operate(
-        client -> require(!patiently(() -> client.giveUp(addresses)), "a minority has a leader"));
+        client ->
+            patiently(
+                () -> {
+                  client.allowResumeWithout(addresses);
+                  return true;
+                }));
+    require(cluster.leader().isEmpty(), "a minority has a leader");
   }
 
   void run(Runnable echo) {

@@ -59,6 +59,10 @@ public final class Workload {
     return another;
   }
 
+  public Checks checks() {
+    return checks;
+  }
+
   public void createDictionary() {
 
     checks

@@ -66,7 +66,7 @@ class BackupOfAMovedVoterTest {
 
     assertThat(healsFrom(backup)).isFalse();
 
-    assertThat(restored.waitingFor()).contains("voters moved").doesNotContain("give-up");
+    assertThat(restored.waitingFor()).contains("voters moved").doesNotContain("--without");
     assertThat(restored.log().orElseThrow().silentVoters()).isEmpty();
   }
 

@@ -103,7 +103,7 @@ final class ForkStorm {
 
     odd.wipe();
     odd.start();
-    cluster.setOperator(inAFullStop);
+
     cluster.settle(size);
   }
 

@@ -40,14 +40,12 @@ final class LifetimeStorm {
     seeds = LogCluster.addresses("n", size);
   }
 
-  /** Returns whether the upkeep needed an operator's word. */
+  /** The upkeep has no operator. Returns whether the power failure needed one. */
   static String play(World world) {
     LifetimeStorm storm = new LifetimeStorm(world);
     storm.keepUp();
-    String ending =
-        storm.size + " voters, " + (storm.cluster.words() == 0 ? "unaided" : "with a word");
     storm.failPower();
-    return ending;
+    return storm.size + " voters, " + (storm.cluster.words() == 0 ? "unaided" : "with a word");
   }
 
   private void keepUp() {
@@ -65,7 +63,6 @@ final class LifetimeStorm {
         default -> replace(chance.between(1, 2));
       }
       cluster.settle(size);
-      cluster.setOperator(false);
     }
   }
 
@@ -74,7 +71,6 @@ final class LifetimeStorm {
     voters.forEach(LogNode::losePower);
     chance.pick(voters).wipe();
     voters.forEach(LogNode::start);
-    cluster.setOperator(size == 3);
   }
 
   private void move() {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** One seed: the catalog's log alone goes through rounds of faults, and must heal after each. */
 final class LogStorm {
@@ -38,6 +37,8 @@ final class LogStorm {
   static LogCluster play(World world) {
     LogStorm storm = new LogStorm(world);
     storm.cluster.withhold(world.chance().pickOf(0, 5, 20));
+    // Until a new cluster's first write, the witness has no record to fence.
+    storm.cluster.commit(1);
     for (int round = 0; round < 4; round++) {
       storm.round();
     }
@@ -54,18 +55,17 @@ final class LogStorm {
     while (victims.size() < size / 2) {
       victims.add(chance.pick(cluster.voters()));
     }
-    // Nothing else may need an operator: see journal/voters.md.
-    cluster.setOperator(
-        cluster.allNodes().isEmpty() && (size == 3 || Set.copyOf(victims).size() > 1));
+
     if (chance.oneIn(3)) {
       ambush(victims);
     } else if (chance.oneIn(4)) {
-      giveUp(victims.getFirst());
+      restartWithout(victims.getFirst());
     } else {
       storm(victims);
     }
     world.log("CALM", () -> "every fault is undone");
     cluster.network.mendAll();
+    cluster.witness.mend();
     cluster.network.setWeather(Network.Weather.CALM);
     for (LogNode node : cluster.nodes) {
       node.drive.mend();
@@ -106,30 +106,27 @@ final class LogStorm {
     work(Duration.ofSeconds(3));
   }
 
-  /** A voter is cut off and said to be gone, and the rest must go on through their restarts. */
-  private void giveUp(LogNode gone) {
+  /** A voter is cut off, and the rest must go on through their restarts with no operator. */
+  private void restartWithout(LogNode gone) {
     List<LogNode> rest = new ArrayList<>(cluster.nodes);
     rest.remove(gone);
+
     work(chance.millis(2, 50));
     cluster.cutOff(gone);
     cluster.network.setWeather(new Network.Weather(chance.pickOf(0, 20), 2, chance.pickOf(0, 10)));
-    Runnable drain = () -> chance.pick(rest).log().ifPresent(log -> log.giveUp(gone.address()));
+
     for (int steps = chance.between(1, 12); steps > 0; steps--) {
       LogNode node = chance.pick(rest);
       if (chance.oneIn(2)) {
         node.losePower();
         node.start();
       }
-      drain.run();
       work(chance.millis(2, 2_000));
     }
     cluster.network.setWeather(Network.Weather.CALM);
     cluster.await(
         "a leader that does without " + gone.address(),
-        () -> {
-          drain.run();
-          return cluster.tryToCommit(Duration.ofMillis(200));
-        });
+        () -> cluster.tryToCommit(Duration.ofMillis(200)));
   }
 
   private void storm(List<LogNode> victims) {
@@ -151,7 +148,7 @@ final class LogStorm {
   }
 
   private void strike(LogNode node, List<LogNode> victims) {
-    int kind = chance.below(13);
+    int kind = chance.below(15);
     world.log("FAULT", () -> "of kind " + kind + " at " + node.address());
     switch (kind) {
       case 0 -> node.process().kill();
@@ -169,6 +166,8 @@ final class LogStorm {
                   log -> node.process().execute(() -> node.process().join(log.handOverLead())));
       case 10 -> node.damageState();
       case 11 -> backUp(node);
+      case 12 -> cluster.witness.failCalls(chance.pickOf(0, 10, 100));
+      case 13 -> cluster.witness.cutOff(node);
       default -> cluster.network.mendAll();
     }
     if (!chance.oneIn(4)) {

@@ -16,7 +16,7 @@ class LogStormTest {
             world -> {
               LogCluster cluster = LogStorm.play(world);
               commands.addAndGet(cluster.history().size());
-              return cluster.words() == 0 ? "unaided" : "with a word";
+              return cluster.witness.fences() == 0 ? "without a fence" : "with a fence";
             });
     assertThat(commands).hasValueGreaterThan(50 * endings.values().stream().reduce(0L, Long::sum));
   }

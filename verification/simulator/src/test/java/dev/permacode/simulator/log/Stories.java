@@ -1,12 +1,16 @@
 package dev.permacode.simulator.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.consensus.Consensus;
 import dev.permacode.consensus.RaftConsensus;
+import dev.permacode.core.env.Address;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,8 +26,12 @@ final class Stories {
 
   /** Tells the story to clusters that have committed a few commands. */
   static void tell(int voters, int spares, Consumer<LogCluster> story) {
+    tell(voters, spares, 32, story);
+  }
+
+  static void tell(int voters, int spares, int snapshotEvery, Consumer<LogCluster> story) {
     for (int seed = 1; seed <= SEEDS; seed++) {
-      LogCluster cluster = new LogCluster(new World(seed, null), voters, spares, 32);
+      LogCluster cluster = new LogCluster(new World(seed, null), voters, spares, snapshotEvery);
       try {
         cluster.withhold(seed % 2 == 0 ? 3 : 0);
         cluster.commit(1 + cluster.chance.below(60));
@@ -60,14 +68,20 @@ final class Stories {
     cluster.await("'" + words + "'", () -> node.waitingFor().contains(words));
   }
 
-  /** The voters that run must come to wait for this one alone, and are then told not to. */
-  static void giveUpOnly(LogCluster cluster, LogNode gone) {
-    for (LogNode node : cluster.nodes) {
-      if (!node.equals(gone) && node.process().isAlive()) {
-        awaitAdvice(cluster, node, "'permacode give-up " + gone.address() + "'");
-      }
-    }
-    cluster.nodes.forEach(node -> node.log().ifPresent(log -> log.giveUp(gone.address())));
+  /** Resumes the log without these, as the node advises. Nothing that was confirmed may be lost. */
+  static void resumeWithout(LogCluster cluster, LogNode node, Address... gone) {
+    awaitAdvice(cluster, node, "--without");
+    cluster.await(
+        "the question",
+        () -> {
+          cluster.nodes.stream()
+              .flatMap(it -> it.log().stream())
+              .forEach(log -> Arrays.stream(gone).forEach(log::doWithout));
+          return node.is(Consensus::awaitsWordOnLoss);
+        });
+    cluster.await(
+        "the word",
+        () -> cluster.succeeds(node, log -> log.acceptLoss(LogCluster.RESUMED.getBytes(UTF_8))));
   }
 
   /** Delivers all that was held back, minutes after it was sent, and finds nothing harmed. */

@@ -97,7 +97,7 @@ class StrangersTest {
   /** The lost history has leapt further, so the term that should shut this voter out is too low. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norOneThatWasGivenUpInItsSleep(boolean wasLeading) {
+  void norOneThatWasFencedOffInItsSleep(boolean wasLeading) {
     Stories.tell(
         3,
         0,
@@ -109,14 +109,16 @@ class StrangersTest {
           cluster.world.runFor(Stories.A_WHILE);
           List<Drive.Image> backup = voters.stream().map(it -> it.drive.currentImage()).toList();
           int kept = cluster.history().size();
+          Runnable restoreTheWitness = cluster.witness.backUp();
           for (int leaps = 0; leaps < 3; leaps++) {
             cluster.nodes.forEach(LogNode::losePower);
-            startWithout(cluster, voters, sleeper);
+            startWithoutTheThird(cluster, voters);
             sleeper.start();
             cluster.settle(3);
           }
           sleepThroughARestore(cluster, sleeper, wasLeading, backup, kept);
-          startWithout(cluster, voters, sleeper);
+          restoreTheWitness.run();
+          startWithoutTheThird(cluster, voters);
           cluster.commit(cluster.chance.pickOf(1, 80));
 
           sleeper.process().resume();
@@ -125,10 +127,8 @@ class StrangersTest {
         });
   }
 
-  private static void startWithout(LogCluster cluster, List<LogNode> voters, LogNode silent) {
+  private static void startWithoutTheThird(LogCluster cluster, List<LogNode> voters) {
     voters.forEach(LogNode::start);
-    voters.forEach(node -> Stories.awaitAdvice(cluster, node, "gone for good"));
-    voters.forEach(node -> node.log().orElseThrow().giveUp(silent.address()));
     cluster.commit(1);
   }
 

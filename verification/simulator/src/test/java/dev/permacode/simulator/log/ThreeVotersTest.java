@@ -4,20 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.consensus.Consensus;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two faults at once stop three voters. */
+/** Two faults at once, and which of them stop three voters. */
 class ThreeVotersTest {
   private static final Duration LONG_ENOUGH = Duration.ofSeconds(30);
-
-  private final List<Boolean> wentOn = new ArrayList<>();
 
   /** Returns the one whose disk is gone. */
   private static LogNode loseADiskAndRestartAnother(LogCluster cluster) {
@@ -29,20 +25,16 @@ class ThreeVotersTest {
   }
 
   @Test
-  void aLostDiskAndARestartNeedNoOperator() throws Exception {
+  void aLostDiskAndARestartNeedNoOperator() {
     Stories.tell(
         3,
         0,
         cluster -> {
           LogNode lost = loseADiskAndRestartAnother(cluster);
           lost.start();
-          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
-          cluster.nodes.forEach(node -> node.log().ifPresent(log -> log.giveUp(lost.address())));
+          assertThat(cluster.tryToCommit(LONG_ENOUGH)).isTrue();
           cluster.settle(3);
         });
-
-    KnownIssue.expectFailure(
-        "move-and-restart-need-give-up", () -> assertThat(wentOn).containsOnly(true));
   }
 
   @Test
@@ -70,20 +62,19 @@ class ThreeVotersTest {
   }
 
   @Test
-  void aSurvivorThatHasRestartedServesReads() throws Exception {
+  void aSurvivorThatHasRestartedServesReads() {
     Stories.tell(
         3,
         0,
         cluster -> {
           LogNode survivor = cluster.leader();
+          // A commit needs only two disks, and the leader's may be the third.
+          cluster.world.runFor(Duration.ofMillis(200));
           cluster.nodes.forEach(LogNode::losePower);
           survivor.start();
           cluster.world.runFor(LONG_ENOUGH);
-          wentOn.add(survivor.is(Consensus::holdsCommitted));
+          assertThat(survivor.is(Consensus::holdsCommitted)).isTrue();
         });
-
-    KnownIssue.expectFailure(
-        "move-and-restart-need-give-up", () -> assertThat(wentOn).containsOnly(true));
   }
 
   /** Returns a voter that is down. */

@@ -52,7 +52,7 @@ class UnfinishedMovesTest {
           moveHalfway(cluster);
           leader.losePower();
           assertThat(cluster.tryToCommit(LONG_ENOUGH)).isFalse();
-          assertThat(cluster.nodes).anyMatch(it -> it.waitingFor().contains("permacode give-up"));
+          assertThat(cluster.nodes).anyMatch(it -> it.waitingFor().contains("--without"));
         });
   }
 
@@ -76,12 +76,16 @@ class UnfinishedMovesTest {
         });
   }
 
-  /** To the two at home it looks like the last test, so they can't just drop what they lack. */
+  /**
+   * To the two at home it looks like the last test, so they can't just drop what they lack. {@link
+   * StandInsTest} has the case in which a snapshot comes between.
+   */
   @Test
   void whatOnlyTheMovedLogStillHoldsIsKept() {
     Stories.tell(
         3,
         0,
+        1000,
         cluster -> {
           LogNode leader = cluster.leader();
           List<LogNode> rest = Stories.followers(cluster);

@@ -143,7 +143,7 @@ final class UpkeepStorm {
         Address gone = chance.pick(List.copyOf(cluster.dialled));
         cluster.nodes.stream()
             .filter(_ -> chance.oneIn(2))
-            .forEach(node -> node.log().ifPresent(log -> log.giveUp(gone)));
+            .forEach(node -> node.log().ifPresent(log -> log.doWithout(gone)));
       }
       cluster.world.runFor(chance.millis(20, 300));
     }

@@ -61,32 +61,38 @@ class WholeNodesTest {
   }
 
   @Test
-  void aGiveUpFromAnEarlierOutageGivesNobodyUp() {
-    Host gone = hosts.get(2);
+  void aWordFromAnEarlierOutageLetsNoResumeGoOnWithoutAVoter() {
+    Address[] gone = {hosts.get(1).address(), hosts.get(2).address()};
     Runnable restartWithoutIt =
         () -> {
           hosts.subList(0, 3).forEach(Host::losePower);
-          hosts.subList(0, 2).forEach(Host::startIfDown);
+          hosts.getFirst().startIfDown();
           world.runFor(Stories.A_WHILE);
         };
     List<Runnable> copies = new ArrayList<>();
     cluster.network.setDetainer(
         (request, isReply, delivery) -> {
-          if (!isReply && Wiretap.kindOf(request).equals("GiveUp")) {
+          if (!isReply && Wiretap.kindOf(request).equals("DoWithout")) {
             copies.add(delivery);
           }
           return false;
         });
     restartWithoutIt.run();
-    assertThat(ask((Permacode client) -> client.giveUp(gone.address()))).isTrue();
-    gone.startIfDown();
+    ask(
+        (Permacode client) -> {
+          client.allowResumeWithout(gone);
+          return true;
+        });
+    assertThat(ask(Permacode::status).problems()).anyMatch(it -> it.contains("may have lost"));
+    hosts.forEach(Host::startIfDown);
     world.runFor(Stories.A_WHILE);
 
     restartWithoutIt.run();
     assertThat(copies).isNotEmpty();
     List.copyOf(copies).forEach(Runnable::run);
     world.runFor(Stories.A_WHILE);
-    assertThat(cluster.leader()).isEmpty();
+    assertThat(ask(Permacode::status).problems())
+        .anyMatch(it -> it.contains("It needs 2 of its 3"));
   }
 
   @Test
@@ -165,7 +171,7 @@ class WholeNodesTest {
   }
 
   @Test
-  void aGiveUpReachesAVoterThatWaitsBesideALeader() {
+  void aVoterThatRestartsBesideALeaderDoesWithoutADeadOne() {
     Cluster five =
         new Cluster(
             new World(1, null),
@@ -177,10 +183,10 @@ class WholeNodesTest {
     restarted.losePower();
     restarted.startIfDown();
     five.world.runFor(Stories.A_WHILE);
-    assertThat(ask(five, Permacode::status).problems()).anyMatch(it -> it.contains("give-up"));
 
-    assertThat(WholeNodesTest.<Boolean>ask(five, client -> client.giveUp(dead.address()))).isTrue();
-    five.world.runFor(Stories.A_WHILE);
-    assertThat(ask(five, Permacode::status).problems()).noneMatch(it -> it.contains("give-up"));
+    assertThat(ask(five, Permacode::status).problems())
+        .singleElement()
+        .asString()
+        .contains(dead.address() + " is down");
   }
 }

@@ -10,22 +10,22 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Voters are given up under load, rightly and wrongly. With no folder restored, nothing may be
- * lost.
+ * A voter restarts under load while another is silent. A majority goes on with no operator, and
+ * nothing may be lost.
  */
-record GiveUps(Trial trial, Node victim, Node second, Node third) {
+record SilentVoters(Trial trial, Node victim, Node second, Node third) {
   private interface Story {
-    void tell(GiveUps cast) throws IOException;
+    void tell(SilentVoters cast) throws IOException;
   }
 
   private static final List<Story> STORIES =
       List.of(
-          GiveUps::lostInFullStop,
-          GiveUps::downAndBack,
-          GiveUps::stillRunning,
-          GiveUps::oneOfTwoHolders,
-          GiveUps::needlessly,
-          GiveUps::majority);
+          SilentVoters::lostInFullStop,
+          SilentVoters::downAndBack,
+          SilentVoters::stillRunning,
+          SilentVoters::oneOfTwoHolders,
+          SilentVoters::needlessly,
+          SilentVoters::majority);
 
   /** Each story has the leader for its victim, and then each follower. */
   static void inTurn(Trial trial) throws IOException {
@@ -35,7 +35,7 @@ record GiveUps(Trial trial, Node victim, Node second, Node third) {
         trial.audit.awaitHealing();
         int victim = trial.leader().index + turn;
         story.tell(
-            new GiveUps(
+            new SilentVoters(
                 trial,
                 nodes.get(victim % 3),
                 nodes.get((victim + 1) % 3),
@@ -77,7 +77,7 @@ record GiveUps(Trial trial, Node victim, Node second, Node third) {
   }
 
   private void needlessly() {
-    giveUp(victim);
+    allowResumeWithout(victim);
     trial.audit.awaitProgress();
   }
 
@@ -87,10 +87,11 @@ record GiveUps(Trial trial, Node victim, Node second, Node third) {
     long closed = trial.recorder.now();
     third.mend();
     trial.awaitStatus(
-        "a lone voter waits", status -> status.problems().toString().contains("give-up"));
-    trial.recorder.expect("a minority gets no leader", !giveUp(victim, second), third);
+        "a lone voter waits", status -> status.problems().toString().contains("--without"));
+    allowResumeWithout(victim, second);
+    trial.recorder.expect("a minority gets no leader", trial.status().leader().isEmpty(), third);
     Waits.sleep(3000);
-    trial.recorder.wasClosed(closed, "two of three voters were given up");
+    trial.recorder.wasClosed(closed, "two of three voters were down");
   }
 
   private void leaveThirdBehind() {
@@ -107,19 +108,16 @@ record GiveUps(Trial trial, Node victim, Node second, Node third) {
   }
 
   private void goOnWithoutVictim() {
-    trial.recorder.expectSoon(
-        "a leader follows a give-up", () -> giveUp(victim) ? "" : trial.status().toString());
-    trial.audit.awaitProgress("a load commits without the voter that was given up");
+    trial.audit.awaitProgress("a load commits without the silent voter");
   }
 
-  private boolean giveUp(Node... voters) {
-    trial.recorder.fault("give-up", List.of(voters));
+  private void allowResumeWithout(Node... voters) {
+    trial.recorder.fault("a word that they are gone, and no resume", List.of(voters));
     try {
-      return trial.probe.permacode.giveUp(
+      trial.probe.permacode.allowResumeWithout(
           Stream.of(voters).map(node -> node.address).toArray(Address[]::new));
     } catch (PermacodeException unheard) {
       unheard.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
-      return false;
     }
   }
 }

@@ -1,0 +1,199 @@
+package dev.permacode.server.witness;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.WitnessEntry;
+import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.records.WitnessRecord;
+import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.legacy.ContestedFlags;
+import dev.permacode.server.witness.WitnessFiles.Contents;
+import dev.permacode.server.witness.WitnessFiles.Strangers;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What concerns other clusters is claimed before it is confirmed. The leader writes the claim in
+ * its own record, reads theirs, and rewrites each on condition that it is still as it was read.
+ * Their next writes then fail, and they judge the claim before they confirm anything more. So a
+ * commit need read nobody's files.
+ */
+public record Claims(
+    Witness witness, Scheduler scheduler, Catalog catalog, Contents own, Strangers strangers) {
+  public Claims with(Contents other) {
+    return new Claims(witness, scheduler, catalog, other, strangers);
+  }
+
+  public Rivals rivals() {
+    return new Rivals(catalog, own, strangers);
+  }
+
+  /** All that a load or a move of the position leaves as it is. */
+  private static Set<List<Object>> shapeOf(WitnessEntry entry) {
+    Stream<List<Object>> present =
+        entry.dictionaries().stream()
+            .map(
+                it ->
+                    List.of(
+                        it.dictionary(),
+                        it.name(),
+                        it.rule(),
+                        Arrays.toString(it.resumptions()),
+                        it.turn(),
+                        it.isHeld(),
+                        it.isFreshRestore(),
+                        it.lastErasure()));
+    Stream<List<Object>> lost =
+        entry.lost().stream().map(it -> List.of(it.dictionary(), it.head(), it.isDropped()));
+    return Stream.concat(present, lost).collect(Collectors.toSet());
+  }
+
+  private WitnessRecord record() {
+    return own.record().record();
+  }
+
+  private boolean isFounded() {
+    return own.record().mark().isPresent();
+  }
+
+  private Stream<Reached> confirmedOf(long dictionary) {
+    return own.entries().values().stream()
+        .flatMap(it -> it.dictionaries().stream())
+        .filter(it -> it.dictionary() == dictionary);
+  }
+
+  private static boolean haveOneLastResume(Reached one, Reached other) {
+    return one.dictionary() == other.dictionary()
+        && Arrays.equals(one.resumptions(), other.resumptions());
+  }
+
+  private boolean mayGiveCodes(Reached copy) {
+    return !copy.isFreshRestore() && !catalog.state(copy.dictionary()).isStopped();
+  }
+
+  private boolean isNewResume(Reached copy) {
+    return copy.resumptions().length > 0
+        && confirmedOf(copy.dictionary()).noneMatch(it -> haveOneLastResume(it, copy));
+  }
+
+  /**
+   * The dictionaries that the entry takes over. A new record can't tell what was settled before.
+   */
+  private List<Reached> takeovers(WitnessEntry next) {
+    return next.dictionaries().stream()
+        .filter(it -> (!isFounded() || isNewResume(it)) && mayGiveCodes(it))
+        .toList();
+  }
+
+  /** Gives it its last resume's number, and for a new resume makes the owner file. */
+  public Reached withItsTurn(Reached copy, Rivals rivals) {
+    OptionalLong known = rivals.turnOf(copy.dictionary(), copy.resumptions());
+    if (known.isPresent() || copy.resumptions().length == 0 || !mayGiveCodes(copy)) {
+      return copy.withTurn(known.orElse(0));
+    }
+    WitnessRecord.Owner owner = new WitnessRecord.Owner(own.cluster(), copy.dictionary());
+    return copy.withTurn(
+        witness.owners().take(copy.origin(), owner, rivals.highestTurnOf(copy.origin())));
+  }
+
+  public boolean areNeededFor(WitnessEntry next) {
+    return !isFounded()
+        || !takeovers(next).isEmpty()
+        || (!own.kin().isEmpty()
+            && (!shapeOf(next).equals(shapeOf(record().entry()))
+                || next.dictionaries().stream().anyMatch(this::racesWithKin)));
+  }
+
+  /** Whether it has a new version, while no resume has yet set it apart from a relative's. */
+  private boolean racesWithKin(Reached copy) {
+    return confirmedOf(copy.dictionary()).noneMatch(it -> it.head().equals(copy.head()))
+        && own.kin().values().stream()
+            .flatMap(it -> it.dictionaries().stream())
+            .anyMatch(it -> haveOneLastResume(it, copy));
+  }
+
+  public boolean areMadeFor(WitnessEntry next) {
+    return record()
+        .claim()
+        .filter(it -> shapeOf(it).equals(shapeOf(next)) && isUpToDate(it, next))
+        .isPresent();
+  }
+
+  /** Relatives that race are told apart by their heads alone. */
+  private boolean isUpToDate(WitnessEntry claim, WitnessEntry next) {
+    return next.dictionaries().stream()
+        .filter(this::racesWithKin)
+        .allMatch(
+            copy ->
+                claim.dictionaries().stream()
+                    .anyMatch(
+                        it ->
+                            it.dictionary() == copy.dictionary() && it.head().equals(copy.head())));
+  }
+
+  /**
+   * Why a resume of the dictionary must wait: a cluster that may have gone on with it can't be
+   * read.
+   */
+  public Optional<PermacodeException> doubtAbout(long dictionary, long origin) {
+    OptionalLong turn =
+        confirmedOf(dictionary).filter(it -> !it.isFreshRestore()).mapToLong(Reached::turn).max();
+    return strangers.unread().entrySet().stream()
+        .filter(
+            file -> {
+              long cluster = WitnessFiles.clusterOf(file.getKey());
+              return (turn.isEmpty() && dictionary != origin)
+                  || own.listing().contains(ContestedFlags.nameOf(cluster, origin))
+                  || witness.owners().mayHaveOwned(cluster, origin, turn.orElse(0));
+            })
+        .map(Map.Entry::getValue)
+        .findFirst();
+  }
+
+  /** Rewrites the records of all that the claim concerns. Returns false if one had changed. */
+  public boolean press(WitnessEntry next) {
+    List<Reached> taken = takeovers(next);
+    for (Reached copy : taken) {
+      doubtAbout(copy.dictionary(), copy.origin())
+          .ifPresent(
+              why -> {
+                throw PermacodeException.unavailable(String.valueOf(why.getMessage()));
+              });
+    }
+    strangers
+        .entries()
+        .forEach(
+            (name, entry) -> {
+              if (WitnessFiles.isEntry(name)) {
+                sharedWith(entry, taken)
+                    .forEach(it -> witness.flagAsContested(own.cluster(), it.origin()));
+              }
+            });
+    for (ClusterRecord theirs : strangers.records()) {
+      List<WitnessRecord.Eviction> evictions =
+          sharedWith(theirs.record().entryWithClaim(), taken)
+              .map(it -> new WitnessRecord.Eviction(own.cluster(), it))
+              .toList();
+      if (!evictions.isEmpty()
+          && theirs.replaceWith(theirs.record().withEvictions(evictions), scheduler).isEmpty()) {
+        return false;
+      }
+    }
+    return own.recordsOfKin().stream()
+        .allMatch(it -> it.replaceWith(it.record(), scheduler).isPresent());
+  }
+
+  private static Stream<Reached> sharedWith(WitnessEntry theirs, List<Reached> taken) {
+    Set<Long> origins =
+        WitnessFiles.reachedIn(List.of(theirs)).stream()
+            .map(Reached::origin)
+            .collect(Collectors.toSet());
+    return taken.stream().filter(it -> origins.contains(it.origin()));
+  }
+}

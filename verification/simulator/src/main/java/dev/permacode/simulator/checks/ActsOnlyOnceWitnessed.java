@@ -1,0 +1,125 @@
+package dev.permacode.simulator.checks;
+
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Request;
+import dev.permacode.core.protocol.StagingId;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
+import dev.permacode.simulator.cluster.LogTap;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.storage.StoredFile;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A fence can lose whatever the witness lacks. So no writer is told of an abort, no node of its id,
+ * and no file is deleted, on account of an entry before the witness has that.
+ */
+final class ActsOnlyOnceWitnessed extends Check {
+  private final Set<StagingId> stagings = new LinkedHashSet<>();
+
+  /** A writer that fails deletes both names. Its file may be whole, but nothing rests on it. */
+  private final Set<String> deletedUnfinished = new HashSet<>();
+
+  ActsOnlyOnceWitnessed(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
+  }
+
+  private LogTap.Witnessed witnessed() {
+    return cluster.log.witnessed();
+  }
+
+  private boolean isClosedUnwitnessed(long attempt) {
+    return !witnessed().hasClosed(attempt)
+        && attempt <= cluster.truth.catalog().lastAttempt()
+        && !cluster.truth.catalog().isOpen(attempt);
+  }
+
+  @Override
+  public void request(SimProcess from, SimProcess to, Request<?> request) {
+    if (request instanceof NodeRequest.Stage stage && is(stage.dictionary())) {
+      stagings.add(StagingId.of(stage.attempt(), stage.runs()));
+    }
+  }
+
+  @Override
+  public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
+    if (cluster.truth.isFrozen()) {
+      return;
+    } else if (request instanceof CatalogRequest.Join join
+        && reply instanceof Reply.Joined joined) {
+      require(
+          join.node() >= 0 || joined.node() < witnessed().topology().members().size(),
+          () -> to.name() + " is given an id that the witness lacks");
+    } else if (request instanceof CatalogRequest.Report report
+        && reply instanceof LoadState.Stopped) {
+      require(
+          !isClosedUnwitnessed(report.writer().attempt()),
+          () -> to.name() + " is told of an abort that the witness lacks");
+    }
+  }
+
+  @Override
+  public void disk(SimProcess process, String operation, String file) {
+    if (operation.equals("delete") && file.endsWith(StoredFile.UNFINISHED)) {
+      deletedUnfinished.add(
+          process.name() + file.substring(0, file.length() - StoredFile.UNFINISHED.length()));
+    }
+    if (!exists()
+        || cluster.truth.isFrozen()
+        || !operation.equals("delete")
+        || !file.endsWith(StoredFile.SUFFIX)) {
+      return;
+    }
+    stagings.removeIf(it -> witnessed().hasClosed(it.attempt()));
+    List<StagingId> unsettled =
+        stagings.stream().filter(it -> isClosedUnwitnessed(it.attempt()) && isAborted(it)).toList();
+    Optional<Layout> placed =
+        witnessed().topology().layouts().stream()
+            .filter(it -> is(it.spec().id()) && it.epoch() != layout().epoch())
+            .findAny();
+    if (unsettled.isEmpty() && placed.isEmpty()) {
+      return;
+    }
+    Drive.Image with = cluster.host(process.name()).orElseThrow().drive().durableImage();
+    Drive.Image without = new Drive.Image(new TreeMap<>(with.files()));
+    without.files().remove(file);
+    Autopsy before = examine(with);
+    Autopsy after = examine(without);
+    if (cluster.harmed.contains(before.member())
+        || deletedUnfinished.contains(process.name() + file)) {
+      return;
+    }
+    for (StagingId staging : unsettled) {
+      require(
+          !before.hasStaged(staging) || after.hasStaged(staging),
+          () -> process.name() + " deletes " + file + " before the witness has its load's abort");
+    }
+    int version = (int) cluster.witness.newestVersion(layout().spec().id());
+    for (int shard : placed.map(it -> it.shardsOf(before.member())).orElse(new int[0])) {
+      require(
+          layout().holds(before.member(), shard)
+              || after.holds(shard, version)
+              || !before.holds(shard, version),
+          () ->
+              process.name()
+                  + " deletes "
+                  + file
+                  + " before the witness has the move of shard "
+                  + shard);
+    }
+  }
+
+  private boolean isAborted(StagingId staging) {
+    return ledger.changes.stream().noneMatch(it -> it.staging().attempt() == staging.attempt());
+  }
+}

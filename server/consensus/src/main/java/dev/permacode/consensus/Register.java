@@ -19,6 +19,8 @@ public interface Register {
   }
 
   /**
+   * What the record says of the log.
+   *
    * @param term no leader of an earlier one may write
    * @param at the last entry that anything may rest on
    */

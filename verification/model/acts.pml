@@ -1,6 +1,4 @@
 /*
- * The product does not run this design yet. journal/fence.md describes it.
- *
  * Acts that can't be undone, when a committed entry can be lost: whatever catalog leads, the
  * files are there for it, and all that anyone was told is true of it.
  *

@@ -1,6 +1,4 @@
 /*
- * The product does not run this design yet. journal/fence.md describes it.
- *
  * Compare-and-set in a folder. The record is the file NAME.record whose empty NAME.head exists. A
  * writer syncs NEW.record, renames OLD.head to NEW.head, and syncs the folder. There is never more
  * than one head, it has its record, and it follows from every record that anyone has gone by.

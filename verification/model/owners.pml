@@ -1,6 +1,4 @@
 /*
- * The product does not run this design yet. journal/fence.md describes it.
- *
  * Clusters that share a witness, and each have one dictionary or a restore of it. No code is
  * confirmed twice. One lease after an erasure or a rename is confirmed, no node goes by what was
  * there before.

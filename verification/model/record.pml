@@ -1,6 +1,4 @@
 /*
- * The product does not run this design yet. journal/fence.md describes it.
- *
  * How the witness's record comes to be, at the upgrade or after the witness is lost. No code is
  * confirmed twice, a record counts only beside its owner files and erasure lists, and no kill
  * during the first start calls for an operator.

@@ -31,7 +31,8 @@ final class FencePlants {
           new Plant(
               "a drain is confirmed before the witness has it",
               ACTS + "aDrainIsNotConfirmed",
-              new Edit(LEADER, "Proposed.run(witness::requireRecordOfAll);", "")),
+              new Edit(
+                  LEADER, "if (drains.drain(address)) {", "if (drains.drain(address) && false) {")),
           new Plant(
               "a dictionary's files go before the witness has its drop",
               ACTS + "aDroppedDictionarysFilesAreKept",
@@ -52,6 +53,13 @@ final class FencePlants {
                   LEADER,
                   "witness.requireRecordOf(request.dictionary()); return records;",
                   "return records;")),
+          new Plant(
+              "the end of a restore is confirmed before the witness has it",
+              ACTS + "theEndOfARestoreIsNotConfirmed",
+              new Edit(
+                  "server.leader.WitnessKeeper",
+                  "requireRecordOfAll(); requireRecordOf(dictionary);",
+                  "requireRecordOf(dictionary);")),
           new Plant(
               "the storms' nodes sweep by what the witness lacks",
               new Edit("server.replica.Replica", "witnessed.restrict(progress)", "progress")),
@@ -101,10 +109,7 @@ final class FencePlants {
           new Plant(
               "a voter shows a version that the catalog has not noted",
               "test WitnessTest aVersionWhoseFailedWriteHasLandedIsShownByNoVoterWhileItIsNotTheLatest",
-              new Edit(
-                  "server.CatalogService",
-                  "catalog.isUnconfirmed(request.dictionary(), request.to())",
-                  "false")));
+              new Edit("server.CatalogService", "isUnnoted && hasLeader", "false")));
 
   private FencePlants() {}
 }

@@ -110,6 +110,27 @@ class RecordTest extends OperatedCluster {
     assertThat(scene.since(start)).isLessThan(A_WHILE);
   }
 
+  @Test
+  void aLoneSurvivorServesAConfirmedVersionThatItsCatalogHasYetToNote() {
+    Host survivor = followers.getFirst();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void proposed(Command command) {
+            if (command instanceof Command.NoteWitnessed) {
+              cluster.network.cut(leader.name(), survivor.name());
+            }
+          }
+        });
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    leader.losePower();
+    followers.getLast().losePower();
+    scene.world.runFor(A_WHILE);
+
+    long size = call(it -> it.dictionary(IDS).at(2).size());
+    assertThat(size).isEqualTo(2);
+  }
+
   /** A change that only the leader and one follower have. */
   enum Unwitnessed {
     MOVE,

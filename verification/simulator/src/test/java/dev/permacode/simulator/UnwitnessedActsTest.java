@@ -6,6 +6,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.NodeRequest;
@@ -178,6 +179,34 @@ class UnwitnessedActsTest extends OperatedCluster {
 
     bringTheWitnessBack();
     assertThat(all(replies, Reply.Joined.class).map(Reply.Joined::node)).contains(4);
+  }
+
+  @Test
+  void anEmptiedNodeGetsItsIdBackFromALeaderThatHasNeverReachedTheWitness() {
+    Host emptied =
+        cluster.hosts().stream().filter(it -> !it.drive().packs().isEmpty()).toList().getLast();
+    cluster.witness.setHealth(Health.FAILING);
+    cluster.leader().orElseThrow().handOverLead();
+    scene.world.runFor(A_WHILE);
+
+    emptied.stopWith(Drive.Image.EMPTY);
+    emptied.startIfDown();
+    scene.world.runFor(A_WHILE);
+
+    assertThat(emptied.drive().packs()).isNotEmpty();
+  }
+
+  @Test
+  void theEndOfARestoreIsNotConfirmed() {
+    backUp(IDS);
+    call(it -> it.drop(IDS));
+    cutsOffTheWitness = Command.FinishRestore.class::isInstance;
+
+    assertThat(scene.finish(scene.new Client().start(it -> restoreBackup(it, IDS))))
+        .isCompletedExceptionally();
+
+    bringTheWitnessBack();
+    assertThat(stateOf(IDS)).isEqualTo(State.HELD);
   }
 
   @Test

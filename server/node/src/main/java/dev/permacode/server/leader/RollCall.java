@@ -27,12 +27,13 @@ final class RollCall {
     this.members = unheard.size();
   }
 
-  void heard(int node, Reply.Start start, boolean isVoter) {
+  /** An old voter is one that has run since a leader declared the cluster's start over. */
+  void heard(int node, Reply.Start start, boolean isOldVoter) {
     boolean first = unheard.remove(node);
     if (start == Reply.Start.DONE) {
       unfinished.remove(node);
       foundInService += first ? 1 : 0;
-      hasVoterInService |= first && isVoter;
+      hasVoterInService |= first && isOldVoter;
     }
   }
 

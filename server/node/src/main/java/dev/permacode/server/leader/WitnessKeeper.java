@@ -365,6 +365,12 @@ final class WitnessKeeper {
     require(() -> standing.reach(records.orElse(Map.of()), now));
   }
 
+  /** The same, and for what the record doesn't say of a dictionary, such as a restore's end. */
+  void requireRecordOfChangeTo(long dictionary) {
+    requireRecordOfAll();
+    requireRecordOf(dictionary);
+  }
+
   /** Returns once no drop of a dictionary that was open can be lost unnoticed. */
   void requireRecordOfDrops() {
     int drops = catalog.topology().dropped().size();
@@ -380,7 +386,16 @@ final class WitnessKeeper {
 
   /** Returns once no other node can be given that id. */
   void requireRecordOfMember(int id) {
-    require(() -> hasRecorded(it -> it.topology().members().size() > id));
+    require(
+        () -> hasRecorded(it -> it.topology().members().size() > id) || holdsAWitnessedVersion(id));
+  }
+
+  /** Such a node was admitted before that version, or has since proved a copy under its id. */
+  private boolean holdsAWitnessedVersion(int node) {
+    return catalog.topology().layouts().stream()
+        .filter(it -> it.shardsOf(node).length > 0)
+        .map(it -> it.spec().id())
+        .anyMatch(it -> catalog.head(it).version() > 0 && !catalog.isUnconfirmed(it, 1));
   }
 
   /** The newest version that anyone may have been told of, if that is not this head. */

@@ -80,6 +80,7 @@ public final class Recovery extends Check {
     allIsWell.await();
     await(() -> cluster.truth.ledgers().stream().flatMap(it -> flaws(it).stream()).toList());
     cluster.harmed.clear();
+    cluster.log.noteHealed();
     cluster.noteMoveOfAVoter(false);
     cluster.coverage.reachIf(cluster.witness.fences() > 0, Case.VOTER_FENCED_OFF);
   }

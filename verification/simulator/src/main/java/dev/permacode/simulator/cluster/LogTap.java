@@ -23,9 +23,11 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -39,7 +41,16 @@ public final class LogTap {
   private final List<byte[]> history = new ArrayList<>();
   private final boolean follows;
   private int restores;
-  private final BooleanSupplier mayLoseEntries;
+  private final IntSupplier fences;
+
+  /** For each command, how many had been proposed before it first was. */
+  private final Map<ByteBuffer, Integer> proposals = new HashMap<>();
+
+  private final List<Setback> setbacks = new ArrayList<>();
+
+  /** A voter's log may have lost any of so many proposals, after so many fences. */
+  private record Setback(int proposals, int fences) {}
+
   private Witnessed witnessed =
       new Witnessed(0, new Topology(0, 0, List.of(), List.of(), 0), 0, Set.of());
   private boolean hasLostEntries;
@@ -52,8 +63,8 @@ public final class LogTap {
   }
 
   /** A cluster that starts from old disks can't be followed: its first commands are not seen. */
-  LogTap(World world, Truth truth, boolean follows, BooleanSupplier mayLoseEntries) {
-    this.mayLoseEntries = mayLoseEntries;
+  LogTap(World world, Truth truth, boolean follows, IntSupplier fences) {
+    this.fences = fences;
     this.follows = follows;
     this.world = world;
     this.truth = truth;
@@ -71,6 +82,28 @@ public final class LogTap {
   /** Whether a fence has left unwitnessed commands behind, which the {@link Truth} can't follow. */
   public boolean hasLostEntries() {
     return hasLostEntries;
+  }
+
+  /** A voter's log has just been replaced by an old copy. */
+  public void noteOldLog() {
+    setbacks.add(new Setback(proposals.size(), fences.getAsInt()));
+  }
+
+  /** A voter's log may lose its end at any time until the cluster has healed. */
+  public void noteDoubtfulLog() {
+    setbacks.add(new Setback(Integer.MAX_VALUE, fences.getAsInt()));
+  }
+
+  public void noteHealed() {
+    setbacks.clear();
+  }
+
+  /** Only by a fence that follows a setback, which in turn follows the command's proposal. */
+  private boolean mayBeLost(int place) {
+    int proposal = proposals.getOrDefault(ByteBuffer.wrap(history.get(place)), 0);
+    return place >= witnessed.commands
+        && setbacks.stream()
+            .anyMatch(it -> proposal < it.proposals && fences.getAsInt() > it.fences);
   }
 
   Runnable onceWitnessed(WitnessRecord record) {
@@ -95,7 +128,7 @@ public final class LogTap {
       if (place == history.size()) {
         history.add(step);
       } else if (!truth.isFrozen()) {
-        hasLostEntries = place >= witnessed.commands && mayLoseEntries.getAsBoolean();
+        hasLostEntries = mayBeLost(place);
         throw new Violation("OneLog", "two nodes applied different commands in place " + place);
       }
       tellTruth.run();
@@ -169,7 +202,7 @@ public final class LogTap {
         (_, method, arguments) -> {
           if (method.getName().equals("submit")) {
             network.mayStall(process);
-
+            proposals.putIfAbsent(ByteBuffer.wrap((byte[]) arguments[0]), proposals.size());
             truth.beforeLogged((byte[]) arguments[0]);
             process.nanoTime();
           }

@@ -49,6 +49,9 @@ final class DiskHarm {
     } else if (kind < 4) {
       cluster.world.log("FAULT", () -> host.name() + " gets an old copy of its disk");
       cluster.coverage.reach(Case.R10_OLD_DISK);
+      if (host.isVoter()) {
+        cluster.log.noteOldLog();
+      }
       host.stopWith(withLastCopies(host, chance.pick(backupsOf(host))));
     } else if (kind == 4 && !names.isEmpty()) {
       String name = chance.pick(names);
@@ -115,6 +118,9 @@ final class DiskHarm {
               from,
               from + (int) chance.anyScale(1, 600));
       cluster.world.log("FAULT", () -> damage + " in " + name + " on " + host.name());
+      if (name.startsWith(Host.CATALOG)) {
+        cluster.log.noteDoubtfulLog();
+      }
       host.drive().damage(name, damage);
     }
   }

@@ -83,6 +83,9 @@ final class Relocations {
   /** If the original is out of reach, the copy takes its place, and is then an old disk. */
   void copy(Host original, Drive.Image folder) {
     cluster.noteHarm(original);
+    if (original.isVoter()) {
+      cluster.log.noteDoubtfulLog();
+    }
     Host second = cluster.addHost(folder);
     cluster.world.log("FAULT", () -> second.name() + " starts on a copy of " + original.name());
   }

@@ -7,6 +7,8 @@ import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A voter starts at a new address, and another fault comes before it is taken back in. */
 class UnfinishedMovesTest {
@@ -77,16 +79,18 @@ class UnfinishedMovesTest {
   }
 
   /**
-   * To the two at home it looks like the last test, so they can't just drop what they lack. {@link
-   * StandInsTest} has the case in which a snapshot comes between.
+   * To the two at home it looks like the last test, so they can't just drop what they lack. They
+   * fetch its entries, but not a snapshot, so with one in between an operator must resume.
    */
-  @Test
-  void whatOnlyTheMovedLogStillHoldsIsKept() {
+  @ParameterizedTest
+  @CsvSource({"1000, false", "32, true"})
+  void whatOnlyTheMovedLogStillHoldsIsKept(int snapshotEvery, boolean hasOperator) {
     Stories.tell(
         3,
         0,
-        1000,
+        snapshotEvery,
         cluster -> {
+          cluster.setOperator(hasOperator);
           LogNode leader = cluster.leader();
           List<LogNode> rest = Stories.followers(cluster);
           Drive.Image old = rest.getFirst().drive.imageAfterPowerLoss();

@@ -1,7 +1,7 @@
 # A fence in the witness
 
-**The product does not run this design yet.** This page has the design, the models that check it, and the order in which to build it.
-[witness.md](witness.md) and [voters.md](voters.md) describe what runs today.
+This page has the design, the models that check it, and [where the code differs from them](#as-built). Up to that section, "today" means 0.6.0,
+which [witness.md](witness.md) and [voters.md](voters.md) describe.
 
 ## The problem
 
@@ -28,14 +28,14 @@ The witness has one record for each cluster. It holds a term, a *position* in th
 dictionary's origin the number of its newest owner. A write lands only on the record that its writer last read or wrote (`conditional`), and
 leaves as it is whatever it does not mean to change (`carry`). An entry is *witnessed* once the position's log holds it.
 
-1. **A leader writes** a position that a majority has synced in its own term (`commit_first`), if its log holds the record's position (`holds_position`)
+1. **A leader writes** a position that a majority has synced in its own term (`commit_first`), if its log has every version that the record has (`holds_heads`)
    and the record's term is not above its own (`heeds_term`). It remembers the record, so a commit takes one request.
 2. **A restarted voter hears from everyone, or it fences.** To fence, it needs answers from a majority at their own addresses (`at_home`), whose best log holds the
    position. It raises the record's term by 2^42 (`fence_leaps`), enters that term (`enters_term`), and votes for no log behind the position (`floor`).
 3. **Nothing that can't be undone rests on an entry until it is witnessed** (`act_after`). [The acts](#the-acts-of-rule-3) are listed below.
 4. **A log that has forked from a holder of the position makes way** (`set_aside`), if it lacks the position itself, or if it is the worse log and the record's
-   term is above that of its last entry. The voter first fetches a copy of the other log (`copy_first`), keeps its id, and returns to its gate. A voter that finds a
-   fork fences even if everyone has answered (`fork_fences`).
+   term is above that of its last entry. The voter keeps what the two logs share (`cuts_only`) and its id, and returns to its gate. A fork that no fence
+   has caused needs one more (`fork_fences`), which the code leaves to an operator.
 5. **`resume` is the only write that takes the position back.** Its position is the resume's own entry (`names_itself`), which stops every dictionary. No dictionary goes
    on below the record's highest code (`least_code`), or with an unconfirmed version that has one of the record's codes (`no_fork`).
 
@@ -103,7 +103,7 @@ showed each. Spin found the one marked * by itself, in a design that had already
 | `resume` writes the survivor's last entry as the position | The survivor is behind, and dies before it appends the entry that stops loads. A majority that holds that position fences and goes on, with no stop. **The lost code is given again,** unless the record's heads are judged too. | `names_itself` |
 | Only `resume` creates an owner file | A held restore imports a code, and the original gives the same one to another string. | `import_owns` |
 | The taker compares only confirmed codes | An evicted original is resumed after its successor's codes, and so confirms its own unconfirmed version among them. | `no_fork` |
-| A log that is left behind is emptied | C holds the position, and sets its log aside on B's word. A was restored, and B now dies. A and C wait for an operator, though C had all that was confirmed. | `copy_first` |
+| A log that is left behind is emptied | C holds the position, and sets its log aside on B's word. A was restored, and B now dies. A and C wait for an operator, though C had all that was confirmed. | `cuts_only` |
 | Only silence causes a fence | After two restores, two logs have forked and all voters answer. Nothing raises the record's term, so neither log makes way, and the gates stay shut. | `fork_fences` |
 | The upgrade creates the record if there is none | The disks go back to before the upgrade, and the record is lost. The old entries are stale but look sound, so the upgrade runs again and a code is given twice. | `only_once` |
 | The old label is deleted between the first write and its confirmation * | The write lands, the new label is lost, and a second leader upgrades from the old entries. The first then deletes the old label and confirms. | `end_then_write` |
@@ -170,7 +170,7 @@ The large searches found no violation. A restart in `fence` is on the voter's ow
 
 Four larger ones were stopped at 6 to 8 GB with no violation, and are **incomplete**: five voters with two restarts on any disk and both ways (55 million states), `resume` with rule 4 and two elections (55 million),
 a change of voters with rule 4 and two elections (61 million), and `owners` with four resumes and a drop (111 million). Sending restored voters only to their first log is what made five voters fit. It hides some
-faults: `copy_first` shows only when a voter can lose its whole log.
+faults: `cuts_only` shows only when a voter can lose its whole log.
 
 ### What the models leave out
 
@@ -228,14 +228,40 @@ heard the nodes' evidence (`Upkeep.notePulse`), which says nothing of the witnes
 `resume`, so the same revision can come to mean two topologies, and `Membership.learn` would keep the lost one. A leader after a fence must take both counters to values made from its term. A fixed leap won't do, since the lost history may have leapt too.
 For the same reason a node must never compare a position with the witness's by index alone (`same_history`).
 
-## The order of work
+## As built
 
-1. **Rule 3, under today's witness.** When the leader begins a round it notes its position, its `Progress` and the topology's revision. Once the round succeeds, pulses carry those as *settled*, and nodes delete by them alone.
-   Waiting for the newest state to be witnessed would starve deletions under a steady stream of loads. Then add the leader's waits.
-2. **Check rule 3 on whole nodes.** The simulator notes what each act rested on, and fails if that was not witnessed at the time. Plant a bug for each row above. Have a second reader look for missing rows.
-3. **Compare-and-set in both stores, the record, founding and the upgrade,** with kills at each step. The leader still judges the record's heads against its catalog, as a second line behind the position.
-4. **The fence,** rule 4, `resume` and the counters. Add a story in which a restore loses a committed entry of each kind.
-5. **Owner files.** `Rivals` must stay until these are in.
-6. **Delete** the old round, `Rivals`, `give-up` and the counting rules, with `witness.pml` and the exceptions in `rosters.pml` and `rejoin.pml`. Take the warning off the five new models.
+The models came first, then rule 3 on whole nodes under the old witness, and then the record, the fence and the owner files. A second reader (a model) held the code against the list of acts and the models.
 
-If step 2 can't be made to pass, keep today's gate. Steps 1, 3 and 5 are still worth having, since they make a commit one request.
+### Where the code differs from the first design
+
+| First design | The code | Why, and what it costs |
+|---|---|---|
+| A leader writes only if its log holds the position. | It writes if it has every version, rule, name and hold that the record has, which is 0.6.0's test. | Within the limit on restores no leader lacks the position. Beyond it, every restore of a quiet cluster would have needed a `resume`. So a restore of most voters can still lose a move or an abort unnoticed, as in 0.6.0. `fence.pml` with `BOOKKEEPING` shows that no code is given twice. |
+| A log that makes way first fetches a copy of the other. | It is cut back to what the two share, which includes the position. | No copying is needed. If its snapshot is past the fork it loses all, and the old file is kept. That is safe (`SNAPSHOTS`), but calls for an operator if the other holder then dies. |
+| A voter that finds any fork fences. | It makes way only for a log that has gone on after a later fence. | Any other fork comes of restoring most voters, and an operator should choose. |
+| `resume` writes its own entry as the position. | The catalog commits the resume, and the leader then writes as usual. | Until then the record keeps its heads, which every leader judges. The first row's rule therefore does the work of `names_itself`. |
+| `create` writes the first owner file, and an eviction is a number. | Only a `resume` writes one. The taker writes a *claim* in its own record, reads the others, rewrites each that shares the dictionary with an eviction, and then confirms (`witness/Claims`). `Rivals` only judges what was read. | A dictionary from before the upgrade needs no file. Copies and moves of a whole cluster use the same steps. `owners.pml` has the numbers and the evictions but no claims, so those rest on `RivalsTest`, `WitnessMemoryTest` and `HistoriesDrill`. |
+| The upgrade deletes the old label. | It writes a marker that stops 0.6.0, founds the record under the old label, deletes the old entries, and writes the record once more. | The catalog keeps its label. The entries play the part that `record.pml` gives the old label. |
+| A stopped catalog is witnessed like any other. | If everything is stopped and its log lacks the position, it writes nothing, and counts as witnessed. | New nodes must be able to join it before the `resume`. No fence can rest on it, and nodes delete nothing of a stopped dictionary unless it is dropped. |
+
+A voter that can't reach the witness asks another to raise the term for it. After a fence, the leader first takes the topology's revision and the attempts' numbers to a multiple of 2^40 (`Command.Renumber`).
+
+### What got worse
+
+- **One restored voter, with the witness restored too, can go unnoticed.** Let A and B hold a confirmed version, and C lack it. A falls silent, and B and the witness go back to snapshots that keep the files' times of birth.
+  B and C then see just what they would after a plain restart, so B fences. If no running node remembers the version, its codes are given again. 0.6.0 waited for A, as it did after every restart. No design can tell the two cases apart,
+  so the witness must not share a snapshot with a voter. A copy that changes the times of birth is still noticed.
+- **A moved log is fetched entry by entry.** If it alone holds the position, and has a snapshot past the others' logs, an operator must run `resume --nothing-lost`.
+- While the witness is down, deletions, new nodes, backups and the end of a drain wait.
+
+### What the second reading found
+
+| Fault | Mend |
+|---|---|
+| The end of a restore, and a new import plan on a held dictionary, change nothing that the record says of the dictionary. They were confirmed with no write, and a fence could lose them. | They wait for the position, and so do `alter` and `upgrade`. |
+| The simulator excused any overwritten entry that was unwitnessed, once a run had had a harmed disk and a fence. That would have hidden most bugs in Raft. | A voter's log must have gone back after the command was proposed, and a fence must follow that. |
+| The storms checked no barrier until the leader had written in its term. | Only a fence after a restore excuses one. |
+| A voter that had just been restored could pass for one that had run throughout, so a new leader stopped waiting for the nodes' evidence. | It must have heard that the cluster's start was over. |
+| A lone survivor refused a confirmed version that its catalog had yet to note. With the witness down, a new leader gave an emptied node no id. | Both work as in 0.6.0. |
+
+`Room.areVerified`, the wait of a full disk, has no planted bug. `ActsOnlyOnceWitnessed` takes the catalog as it is when a record is sent, so it can't see a position that is too early.

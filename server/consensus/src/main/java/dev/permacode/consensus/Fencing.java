@@ -95,7 +95,7 @@ final class Fencing {
             || (survey.own().stage() != Gate.Stage.PASSED && !survey.absences().silent().isEmpty());
     if (fences ? grace.passed() : isStuck) {
       List<Reply.Status> others =
-          survey.absences().atHome().stream().filter(it -> it.id() != survey.own().id()).toList();
+          survey.found().stream().filter(it -> it.id() != survey.own().id()).toList();
       if (own.fail() && !others.isEmpty()) {
         Peer other = others.get(askedOthers++ % others.size()).peer();
         throughAnother.start(() -> look(registerAt(other), survey, gate, fences));

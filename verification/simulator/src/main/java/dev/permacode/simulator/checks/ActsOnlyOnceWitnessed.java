@@ -13,9 +13,12 @@ import dev.permacode.simulator.cluster.LogTap;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.StoredFile;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,10 +28,15 @@ import java.util.TreeMap;
  * and no file is deleted, on account of an entry before the witness has that.
  */
 final class ActsOnlyOnceWitnessed extends Check {
+  private static final Duration TO_READ_BACK = Duration.ofMillis(100);
+
   private final Set<StagingId> stagings = new LinkedHashSet<>();
 
   /** A writer that fails deletes both names. Its file may be whole, but nothing rests on it. */
   private final Set<String> deletedUnfinished = new HashSet<>();
+
+  /** A repair that ends after its shard has left has never counted, and its file may go. */
+  private final Map<String, Layout> layoutOnceReadBack = new HashMap<>();
 
   ActsOnlyOnceWitnessed(Cluster cluster, Ledger ledger) {
     super(cluster, ledger);
@@ -74,6 +82,12 @@ final class ActsOnlyOnceWitnessed extends Check {
       deletedUnfinished.add(
           process.name() + file.substring(0, file.length() - StoredFile.UNFINISHED.length()));
     }
+    if (operation.equals("rename") && file.contains(StoredFile.SUFFIX)) {
+      String name =
+          process.name() + file.substring(0, file.indexOf(StoredFile.SUFFIX)) + StoredFile.SUFFIX;
+      noteLayoutFor(name);
+      cluster.world.after(TO_READ_BACK, () -> noteLayoutFor(name));
+    }
     if (!exists()
         || cluster.truth.isFrozen()
         || !operation.equals("delete")
@@ -107,7 +121,10 @@ final class ActsOnlyOnceWitnessed extends Check {
     int version = (int) cluster.witness.newestVersion(layout().spec().id());
     for (int shard : placed.map(it -> it.shardsOf(before.member())).orElse(new int[0])) {
       require(
-          layout().holds(before.member(), shard)
+          Optional.ofNullable(layoutOnceReadBack.get(process.name() + file))
+                  .filter(it -> !it.holds(before.member(), shard))
+                  .isPresent()
+              || layout().holds(before.member(), shard)
               || after.holds(shard, version)
               || !before.holds(shard, version),
           () ->
@@ -116,6 +133,12 @@ final class ActsOnlyOnceWitnessed extends Check {
                   + file
                   + " before the witness has the move of shard "
                   + shard);
+    }
+  }
+
+  private void noteLayoutFor(String file) {
+    if (exists()) {
+      layoutOnceReadBack.put(file, layout());
     }
   }
 

@@ -252,6 +252,9 @@ public final class SimWitness {
     private final Runnable beforeListing;
     private boolean hasReadAList;
 
+    /** No bucket is emptied for a write, and filled again before its writer's next request. */
+    private boolean hasRefilledAGap;
+
     View(SimProcess process, String prefix, Runnable beforeListing) {
       this.process = process;
       this.prefix = prefix;
@@ -304,7 +307,9 @@ public final class SimWitness {
           || (isFirstList && failsFirstListRead.test(process.host()))) {
         throw PermacodeException.unavailable("Can't read " + name);
       }
-      return Optional.ofNullable(inSight().get(prefix + name));
+      boolean seesTheGap = hasRefilledAGap && name.endsWith(".witness");
+      hasRefilledAGap &= !seesTheGap;
+      return Optional.ofNullable((seesTheGap ? underTheMount : inSight()).get(prefix + name));
     }
 
     @Override
@@ -340,6 +345,7 @@ public final class SimWitness {
       }
       arriveToWrite();
       boolean lands = !hasArrived.getAndSet(true) && land(name, tag, bytes, landed);
+      hasRefilledAGap |= lands && tag.isPresent() && inSight() == underTheMount;
       returnFromWrite();
       return Optional.of(tagOf(bytes)).filter(_ -> lands);
     }

@@ -42,9 +42,9 @@ import java.util.stream.Stream;
 
 /**
  * An operator loads, alters, erases, imports, renames, drops, backs up and restores at random,
- * while nodes lose power and every disk goes back to any earlier snapshot, of any history. Each
- * resume names the least code that passes, so only the witness stands in the way of a second one.
- * No erased value may decode, whatever is restored, and no other may be hidden.
+ * while nodes lose power, voters fence, and every disk goes back to any earlier snapshot, of any
+ * history. Each resume names the least code that passes, so only the witness stands in the way of a
+ * second one. No erased value may decode, whatever is restored, and no other may be hidden.
  */
 public final class HistoriesDrill {
   private static final List<String> NAMES = List.of("a", "b");
@@ -79,6 +79,10 @@ public final class HistoriesDrill {
   private void play() {
     cluster.world.runFor(Duration.ofSeconds(5));
     for (int step = 0; step < 50; step++) {
+      if (cluster.voters() >= 3 && cluster.leader().isPresent() && chance.oneIn(12)) {
+        actAroundAFence(new FenceMishap(cluster, cluster.leader().orElseThrow()));
+        continue;
+      }
       SimProcess operator = start(this::act);
       if (!snapshots.isEmpty() && chance.oneIn(8)) {
         cluster.world.runUntil(() -> !operator.isAlive(), chance.millis(1, 1_000));
@@ -92,15 +96,44 @@ public final class HistoriesDrill {
         chance.pick(cluster.hosts()).losePower();
         cluster.hosts().forEach(Host::startIfDown);
       }
-      Recollection.require(
-          cluster.world.runUntil(() -> !operator.isAlive(), TIMEOUT.multipliedBy(20)),
-          "a command never ended");
+      awaitEnd(operator);
       if (!losesPower && chance.oneIn(4)) {
         cluster.world.log("operator", () -> "takes snapshot " + snapshots.size());
         snapshots.add(
             cluster.hosts().stream().map(it -> it.drive().imageAfterPowerLoss()).toList());
       }
     }
+  }
+
+  private void awaitEnd(SimProcess operator) {
+    Recollection.require(
+        cluster.world.runUntil(() -> !operator.isAlive(), TIMEOUT.multipliedBy(20)),
+        "a command never ended");
+  }
+
+  private void actAroundAFence(FenceMishap mishap) {
+    SimProcess operator = start(this::act);
+    cluster.world.runUntil(() -> !operator.isAlive(), Duration.ofMillis(chance.anyScale(1, 3_000)));
+    mishap.failTheWitnessOrNot();
+    cluster.world.runUntil(() -> !operator.isAlive(), chance.millis(1, 5_000));
+    operator.kill();
+    int fences = cluster.witness.fences();
+    mishap.silenceTheLeader();
+    if (mishap.setback != FenceMishap.Setback.NONE) {
+      told.noteRestoreOfDisks();
+    }
+    for (int left = chance.between(1, 2); left > 0; left--) {
+      awaitEnd(start(this::act));
+    }
+    mishap.end();
+    coverage.reachIf(
+        cluster.witness.fences() > fences && mishap.setback != FenceMishap.Setback.NONE,
+        Case.FENCE_AFTER_A_RESTORE_AMID_COMMANDS);
+    coverage.reachIf(
+        cluster.hosts().stream()
+            .anyMatch(
+                it -> it.drive().names().stream().anyMatch(name -> name.contains("set-aside"))),
+        Case.UNWITNESSED_ENTRIES_LOST);
   }
 
   private void goBack() {

@@ -61,6 +61,14 @@ final class FencePlants {
                   "requireRecordOfAll(); requireRecordOf(dictionary);",
                   "requireRecordOf(dictionary);")),
           new Plant(
+              "an emptied node waits for the witness to get its old id",
+              ACTS + "anEmptiedNodeGetsItsIdBackFromALeaderThatHasNeverReachedTheWitness",
+              new Edit("server.leader.WitnessKeeper", "|| holdsAWitnessedVersion(id)", "")),
+          new Plant(
+              "a lone survivor refuses a version that only the witness shows to be confirmed",
+              "test RecordTest aLoneSurvivorServesAConfirmedVersionThatItsCatalogHasYetToNote",
+              new Edit("server.CatalogService", "isUnnoted && hasLeader", "isUnnoted")),
+          new Plant(
               "the storms' nodes sweep by what the witness lacks",
               new Edit("server.replica.Replica", "witnessed.restrict(progress)", "progress")),
           new Plant(

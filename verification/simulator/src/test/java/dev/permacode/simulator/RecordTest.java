@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,9 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecordTest extends OperatedCluster {
   private static final Duration PROMPTLY = Duration.ofSeconds(5);
 
-  private static final Function<Permacode, Long> REVISION =
-      it -> it.context().ask(new CatalogRequest.DescribeAll(Long.MAX_VALUE)).revision();
-
   private final SimWitness witness = cluster.witness;
   private final Host leader;
   private final List<Host> followers;
@@ -47,6 +43,10 @@ class RecordTest extends OperatedCluster {
     scene.world.runFor(Duration.ofSeconds(2));
     leader = cluster.leader().orElseThrow();
     followers = cluster.hosts().subList(0, 3).stream().filter(it -> !it.equals(leader)).toList();
+  }
+
+  private static long revision(Permacode client) {
+    return client.context().ask(new CatalogRequest.DescribeAll(Long.MAX_VALUE)).revision();
   }
 
   private void cutOff(Host host) {
@@ -218,13 +218,13 @@ class RecordTest extends OperatedCluster {
     followers.getLast().losePower();
     make(Unwitnessed.MOVE);
 
-    long lost = call(REVISION);
+    long lost = call(RecordTest::revision);
     leader.losePower();
     followers.getFirst().stopWith(old);
     witness.setHealth(Health.SOUND);
     followers.forEach(Host::startIfDown);
 
-    assertThat(call(REVISION)).isGreaterThan(lost);
+    assertThat(call(RecordTest::revision)).isGreaterThan(lost);
   }
 
   @Test

@@ -251,8 +251,8 @@ class RivalsTest extends OperatedCluster {
     cluster.witness.slowDown(Duration.ofMillis(20));
     CompletableFuture<?> first = standby.start(it -> it.resume(IDS, 5));
     scene.world.runFor(Duration.ofMillis(millisApart));
-    scene.finish(scene.new Client().start(it -> it.resume(IDS, 5)));
-    scene.finish(first);
+    var _ = scene.finish(scene.new Client().start(it -> it.resume(IDS, 5)));
+    var _ = scene.finish(first);
     List<CompletableFuture<Long>> loads =
         List.of(
             standby.start(it -> load(it, IDS, "cherry")),

@@ -220,7 +220,7 @@ public final class WitnessFiles {
           strangers.add(name);
         }
       }
-      LateWrites.among(entries).forEach(entries::remove);
+      entries.keySet().removeAll(LateWrites.among(entries));
       own.confirmed().ifPresent(entry -> entries.put(own.name(), entry));
       if (own.isDamaged()) {
         damaged.add(own.name());

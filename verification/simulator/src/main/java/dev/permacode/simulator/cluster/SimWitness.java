@@ -262,9 +262,11 @@ public final class SimWitness {
     }
 
     private SortedMap<String, byte[]> inSight() {
-      return health == Health.UNMOUNTED || unmountedOn.contains(process.host())
-          ? underTheMount
-          : files;
+      return isUnmounted() ? underTheMount : files;
+    }
+
+    private boolean isUnmounted() {
+      return health == Health.UNMOUNTED || unmountedOn.contains(process.host());
     }
 
     // One way, there or back.
@@ -345,7 +347,7 @@ public final class SimWitness {
       }
       arriveToWrite();
       boolean lands = !hasArrived.getAndSet(true) && land(name, tag, bytes, landed);
-      hasRefilledAGap |= lands && tag.isPresent() && inSight() == underTheMount;
+      hasRefilledAGap |= lands && tag.isPresent() && isUnmounted();
       returnFromWrite();
       return Optional.of(tagOf(bytes)).filter(_ -> lands);
     }
@@ -362,7 +364,7 @@ public final class SimWitness {
           && record.claim().isEmpty()) {
         fences++;
       }
-      if (health != Health.UNMOUNTED && !unmountedOn.contains(process.host())) {
+      if (!isUnmounted()) {
         landed.run();
       }
       return true;

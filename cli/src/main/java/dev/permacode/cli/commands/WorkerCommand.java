@@ -13,15 +13,18 @@ import dev.permacode.cli.support.StateFolder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.FileErrors;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.folders.manifest.OutputFolder;
 import dev.permacode.pipeline.support.IdleHeap;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.worker.ReadyConnections;
 import dev.permacode.pipeline.worker.Roots;
 import dev.permacode.pipeline.worker.Worker;
 import dev.permacode.store.LocalFile;
@@ -149,8 +152,16 @@ final class WorkerCommand implements Callable<Integer> {
       if (invocation.environment().keySet().stream().anyMatch(name -> name.matches(S3_SETTING))) {
         warmUpS3(List.of());
       }
-      try (var _ = rehearse(this::askForStatus, worker::hasWorked, ports.security())) {
-        awaitSignalOrRestart(worker::isIdle);
+      try (Permacode client = worker.connect(cluster.addresses(), likelyOptions())) {
+        Supplier<ClusterStatus> status =
+            () -> client.context().ask(new CatalogRequest.Status(false));
+        try (var _ = rehearse(status, worker::hasWorked, ports.security());
+            var _ =
+                new ReadyConnections(
+                    client.context().transport(),
+                    () -> status.get().workers().stream().map(WorkerStatus::address).toList())) {
+          awaitSignalOrRestart(worker::isIdle);
+        }
       }
     }
   }
@@ -169,14 +180,14 @@ final class WorkerCommand implements Callable<Integer> {
         new WorkerScript(memory.spillFolder(), credential, Commands::run));
   }
 
-  /** Its commands bring credentials of their own, so it may have none, and be refused. */
-  private ClusterStatus askForStatus() {
+  /** Its commands bring credentials of their own, so this is a guess, which may be refused. */
+  private ClientOptions likelyOptions() {
     String named = invocation.variable(ConnectionOptions.CREDENTIAL_VARIABLE);
-    Path file = ports.credential != null || named.isEmpty() ? ports.credential : Path.of(named);
-    ClientOptions options =
-        cluster.clientOptions().withCredential(file == null ? null : Credential.read(file));
-    try (Permacode client = Permacode.connect(cluster.addresses(), options)) {
-      return client.context().ask(new CatalogRequest.Status(false));
+    Path file = named.isEmpty() ? ports.credential : Path.of(named);
+    try {
+      return ClientOptions.defaults().withCredential(file == null ? null : Credential.read(file));
+    } catch (PermacodeException aCommandWillSay) {
+      return ClientOptions.defaults();
     }
   }
 

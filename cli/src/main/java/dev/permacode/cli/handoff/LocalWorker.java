@@ -5,7 +5,10 @@ import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Terminal;
 import dev.permacode.cli.support.Times;
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.support.IdleHeap;
@@ -109,6 +112,11 @@ public final class LocalWorker implements Closeable {
     } catch (IOException | InvalidPathException obstacle) {
       // It is logged then.
     }
+  }
+
+  /** A client on the connections that its commands with this credential will use. */
+  public Permacode connect(List<Address> cluster, ClientOptions options) {
+    return connections.connect(cluster, options);
   }
 
   public boolean hasWorked() {

@@ -6,6 +6,7 @@ import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Call;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.server.NodeOptions;
@@ -25,6 +26,7 @@ import java.util.List;
 public final class MadeUpCluster implements AutoCloseable {
   private static final int NODES = 2;
   private static final int SHARDS = 32;
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   /** Only sizes buffers and threads as on a real node. The loads are too small to use it. */
   private static final long HEAP_BYTES = 512 << 20;
@@ -34,10 +36,13 @@ public final class MadeUpCluster implements AutoCloseable {
   private final UnloggedScheduler scheduler = new UnloggedScheduler();
   private final List<NodeProcess> nodes = new ArrayList<>();
   private final NettyTransport transport;
+  private final PortSecurity security;
   private final Address seed;
+  private final List<Address> addresses = new ArrayList<>();
   final Permacode client;
 
   MadeUpCluster(PortSecurity security) throws IOException {
+    this.security = security;
     this.seed = freeAddress();
     this.transport = new NettyTransport(1, security.credential().orElse(null));
     this.client =
@@ -46,14 +51,13 @@ public final class MadeUpCluster implements AutoCloseable {
             transport,
             new VolatileDisk(),
             List.of(seed),
-            ClientOptions.defaults()
-                .withMemoryBytes(128 << 20)
-                .withTimeout(Duration.ofSeconds(20)));
+            ClientOptions.defaults().withMemoryBytes(128 << 20).withTimeout(TIMEOUT));
     try {
       while (nodes.size() < NODES) {
         NodeOptions options =
             NodeOptions.defaults(nodes.isEmpty() ? seed : freeAddress(), List.of(seed))
                 .withMemory(HEAP_BYTES, CACHE_BYTES);
+        addresses.add(options.address());
         nodes.add(
             scheduler.join(
                 scheduler.fork(
@@ -73,6 +77,17 @@ public final class MadeUpCluster implements AutoCloseable {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
       return new Address(loopback.getHostAddress(), socket.getLocalPort());
+    }
+  }
+
+  /** Opens so many new connections in turn, as the writers of a first load may. */
+  void shakeHands(int times) {
+    for (int i = 0; i < times; i += NODES) {
+      try (NettyTransport fresh = new NettyTransport(1, security.credential().orElse(null))) {
+        for (Address node : addresses) {
+          var _ = Call.identify(scheduler, fresh, node).await(TIMEOUT);
+        }
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 /** What a node rehearses: a first load, and then hours from a crowd of writers and from one. */
 final class NodeScript implements Rehearsal.Script {
   private static final int HOURS = 10;
+  private static final int HANDSHAKES = 300;
   private static final int CROWD = 64;
   private static final int ROWS_AN_HOUR = 96_000;
   private static final int NEW_USERS_AN_HOUR = 32_000;
@@ -17,6 +18,7 @@ final class NodeScript implements Rehearsal.Script {
 
   @Override
   public void play(MadeUpCluster cluster) {
+    cluster.shakeHands(HANDSHAKES);
     for (MadeUpIds ids : MadeUpIds.values()) {
       String name = ids.kind.toString();
       Dictionary dictionary = cluster.create(name, ids);

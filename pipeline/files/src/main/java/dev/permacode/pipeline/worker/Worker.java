@@ -71,7 +71,7 @@ public final class Worker implements AutoCloseable {
   private final Map<String, DiskProbe> rootProbes = new HashMap<>();
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().daemon().name("worker-timer").factory());
+          2, Thread.ofPlatform().daemon().name("worker-timer").factory());
   private final Map<Long, WorkerJob> jobs = new HashMap<>();
 
   /** The last jobs that ended here by themselves. A Join may have crossed their answers. */
@@ -83,6 +83,7 @@ public final class Worker implements AutoCloseable {
   private final NettyTransport transport;
   private final NettyServer server;
   private final CatalogClient catalog;
+  private final ReadyConnections connections;
   private String standing = "";
   private boolean hasWorked;
 
@@ -114,8 +115,10 @@ public final class Worker implements AutoCloseable {
             Service.whole(this::handle),
             settings.memoryBytes / 8);
     timers.execute(this::announce);
-    NodeConnections connections = new NodeConnections(transport, this::clusterStatus);
-    var _ = timers.scheduleWithFixedDelay(connections::renew, 1, 20, TimeUnit.SECONDS);
+    connections =
+        new ReadyConnections(
+            transport,
+            () -> clusterStatus().nodes().stream().map(ClusterStatus.NodeStatus::address).toList());
     var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 5, 5, TimeUnit.SECONDS);
   }
 
@@ -293,6 +296,7 @@ public final class Worker implements AutoCloseable {
   /** Its jobs' commands give its shares to other workers. */
   @Override
   public void close() {
+    connections.close();
     server.close();
     silentFor(Duration.ZERO).forEach(this::end);
     timers.shutdownNow();

@@ -4,8 +4,11 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.ByteWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +25,11 @@ final class Shape {
   static final byte UPPER_HEX = 2;
   static final byte FREE = 3;
   static final int MAX_LENGTH = 512;
+
+  /** Writers' tables differ, but share most shapes, whose steps then stay in the core's cache. */
+  private static final Map<ByteBuffer, Shape> READ = new ConcurrentHashMap<>();
+
+  private static final int MAX_READ = 1024;
 
   final int length;
   final int packedLength;
@@ -217,6 +225,10 @@ final class Shape {
         System.arraycopy(in.readBytes(end - start), 0, template, start, end - start);
       }
     }
-    return new Shape(alphabets, template);
+    if (READ.size() >= MAX_READ) {
+      READ.clear();
+    }
+    ByteBuffer key = ByteBuffer.allocate(2 * length).put(alphabets).put(template).flip();
+    return READ.computeIfAbsent(key, unused -> new Shape(alphabets, template));
   }
 }

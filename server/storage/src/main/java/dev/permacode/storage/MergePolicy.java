@@ -11,12 +11,17 @@ import java.util.stream.IntStream;
  *
  * @param fullBytes a file with more live bytes is full
  * @param mostFiles past so many of a dictionary's files, full ones are merged
+ * @param lag so many more large files make a merge, so that not all nodes merge in one hour
  */
-public record MergePolicy(long fullBytes, int mostFiles) {
+public record MergePolicy(long fullBytes, int mostFiles, int lag) {
   public static final MergePolicy DEFAULT = new MergePolicy(32 << 20, 640);
 
   private static final int FAN_IN = 8;
   private static final int MAX_FAN_IN = 64;
+  private static final int LAGS = 5;
+
+  /** Merges of smaller files cost too little to be worth spreading. */
+  private static final long LEAST_BYTES_TO_LAG = 2 << 20;
 
   /** Files within this factor of the largest count as its size. */
   private static final int SIZE_SPREAD = 5;
@@ -34,10 +39,18 @@ public record MergePolicy(long fullBytes, int mostFiles) {
   /** A file, with the bytes in it that are still in use. */
   record Candidate<F>(F file, long bytes, long liveBytes) {}
 
+  public MergePolicy(long fullBytes, int mostFiles) {
+    this(fullBytes, mostFiles, 0);
+  }
+
+  public MergePolicy forNode(int id) {
+    return new MergePolicy(fullBytes, mostFiles, Math.floorMod(id, LAGS));
+  }
+
   /** This policy, for a heap that has room for the slabs of so many files of each dictionary. */
   public MergePolicy withRoomFor(long files) {
     int least = Math.min(mostFiles, MOST_FILES_OF_A_SMALL_HEAP);
-    return new MergePolicy(fullBytes, Math.clamp(files, least, mostFiles));
+    return new MergePolicy(fullBytes, Math.clamp(files, least, mostFiles), lag);
   }
 
   /** From files in version order, those to merge now; the cheapest merge comes first. */
@@ -105,8 +118,7 @@ public record MergePolicy(long fullBytes, int mostFiles) {
   }
 
   /** Among neighbours that are not full. No more can join those that come before a full file. */
-  private static <F> List<Candidate<F>> dueAmong(
-      List<Candidate<F>> files, boolean closed, long maxBytes) {
+  private <F> List<Candidate<F>> dueAmong(List<Candidate<F>> files, boolean closed, long maxBytes) {
     if (closed && within(files, maxBytes).size() > 1) {
       return within(files, maxBytes);
     }
@@ -167,10 +179,13 @@ public record MergePolicy(long fullBytes, int mostFiles) {
   }
 
   /** The whole tier once it has enough large files, and otherwise small ones left between them. */
-  private static <F> List<Candidate<F>> dueIn(List<Candidate<F>> tier, long maxBytes) {
+  private <F> List<Candidate<F>> dueIn(List<Candidate<F>> tier, long maxBytes) {
     long largest = largest(tier);
     List<Candidate<F>> merge = within(tier, maxBytes);
-    if (merge.stream().filter(file -> isAsLargeAs(file, largest)).count() >= FAN_IN) {
+    // No more could join a merge that has reached its limit of bytes.
+    boolean lags = largest >= LEAST_BYTES_TO_LAG && merge.size() == tier.size();
+    int fanIn = FAN_IN + (lags ? lag : 0);
+    if (merge.stream().filter(file -> isAsLargeAs(file, largest)).count() >= fanIn) {
       return merge;
     }
     for (int start = 0, end = 0; end < tier.size(); end++) {

@@ -6,6 +6,7 @@ import dev.permacode.storage.MergePolicy.Candidate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,22 @@ class MergePolicyTest {
       assertThat(files).hasSizeLessThan(4);
     }
     assertThat(written).isLessThan(20L * 300 * 100_000);
+  }
+
+  @Test
+  void nodesMergeTheirHoursAtDifferentTimesAndSmallLoadsAtOnce() {
+    assertThat(IntStream.range(0, 10).map(node -> filesAtFirstMerge(node, 6 << 20)))
+        .containsExactly(8, 9, 10, 11, 12, 8, 9, 10, 11, 12);
+    assertThat(IntStream.range(0, 10).map(node -> filesAtFirstMerge(node, 100_000)))
+        .containsOnly(8);
+  }
+
+  private static int filesAtFirstMerge(int node, long bytes) {
+    List<Candidate<Integer>> files = new ArrayList<>();
+    while (MergePolicy.DEFAULT.forNode(node).choose(files, 32L << 30).isEmpty()) {
+      files.add(new Candidate<>(files.size(), bytes, bytes));
+    }
+    return files.size();
   }
 
   @Test

@@ -31,6 +31,7 @@ final class Merges {
   private final LongConsumer pace;
   private final List<Lane> lanes;
   private final HeapBudget heap;
+  private final Membership membership;
   private final long mostSlabs;
   private final MergePolicy policy;
   private volatile long roomForFiles = Long.MAX_VALUE;
@@ -39,6 +40,7 @@ final class Merges {
 
   Merges(Machine machine, Replicas replicas, LongConsumer pace) {
     this.heap = machine.heap();
+    this.membership = machine.membership();
     this.policy = machine.mergePolicy();
     this.mostSlabs =
         Math.max(LEAST_HEAP_FOR_SLABS, machine.memoryBytes() / 8) / HEAP_BYTES_PER_SLAB;
@@ -116,7 +118,10 @@ final class Merges {
 
     private Optional<Compaction> claim(Replica replica) {
       return replica.shards.holdings.claimMerge(
-          policy.withRoomFor(roomForFiles), maxBytes, replicas.needsRoom(), needsHeap);
+          policy.forNode(membership.id()).withRoomFor(roomForFiles),
+          maxBytes,
+          replicas.needsRoom(),
+          needsHeap);
     }
 
     private void mergeOnce(Replica replica) {

@@ -5,6 +5,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /** The checks of one dictionary's files. Each marks what it finds damaged, so it gets repaired. */
@@ -80,5 +81,10 @@ public final class Checks {
   /** For when there is no other copy: the error may have passed, or the file been put back. */
   public void reconsiderDamage() {
     PackCheck.reconsider(holdings);
+  }
+
+  /** Checks the index runs that were found on the disk, so that no load has to (R4). */
+  public void checkFoundRuns(BooleanSupplier mayGoOn) {
+    holdings.indexes().checkFoundRuns(mayGoOn);
   }
 }

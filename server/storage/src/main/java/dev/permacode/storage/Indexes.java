@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -176,6 +177,11 @@ final class Indexes {
         }
       }
     }
+  }
+
+  /** Makes the checks that the first searches after a start would otherwise have to. */
+  void checkFoundRuns(BooleanSupplier mayGoOn) {
+    reading(() -> runs().takeWhile(_ -> mayGoOn.getAsBoolean()).forEach(IndexRun::requireChecked));
   }
 
   private boolean checkOnce(IndexFile file, LongConsumer pace) {

@@ -82,6 +82,7 @@ final class Warming {
       // The other shards are needed for pinned reads, and when their servers fail.
       plan().fillUnused(this::isIdle);
     }
+    replicas.holdings().forEach(holdings -> holdings.checks().checkFoundRuns(this::isIdle));
     changesSeen = isIdle() ? changes : changesSeen;
     machine.scheduler().sleep(REST.multipliedBy(Math.max(1, cache.capacity() / BYTES_PER_REST)));
   }

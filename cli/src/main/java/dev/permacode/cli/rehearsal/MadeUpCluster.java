@@ -5,12 +5,14 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.NodeProcess;
+import dev.permacode.server.priority.Compilers;
 import dev.permacode.storage.VolatileDisk;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,8 +27,10 @@ import java.util.List;
  */
 public final class MadeUpCluster implements AutoCloseable {
   private static final int NODES = 2;
-  private static final int SHARDS = 32;
+  static final int SHARDS = 32;
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration LOOK_AT_COMPILERS_EVERY = Duration.ofMillis(20);
+  private static final Duration LONGEST_WAIT_FOR_COMPILERS = Duration.ofSeconds(2);
 
   /** Only sizes buffers and threads as on a real node. The loads are too small to use it. */
   private static final long HEAP_BYTES = 512 << 20;
@@ -91,6 +95,15 @@ public final class MadeUpCluster implements AutoCloseable {
     }
   }
 
+  /** A busy compiler gives methods code that gathers no profile, and the real loads finish them. */
+  void awaitCompilers() {
+    Compilers compilers = Compilers.ofThisProcess();
+    Deadline patience = new Deadline(scheduler, LONGEST_WAIT_FOR_COMPILERS);
+    while (compilers.areBusy() && !patience.passed()) {
+      scheduler.sleep(LOOK_AT_COMPILERS_EVERY);
+    }
+  }
+
   Address address() {
     return seed;
   }
@@ -99,10 +112,10 @@ public final class MadeUpCluster implements AutoCloseable {
     return scheduler;
   }
 
-  Dictionary create(String name, MadeUpIds ids) {
+  Dictionary create(String name, MadeUpIds ids, int shards) {
     return client.create(
         name,
-        DictionaryOptions.defaults().withShards(SHARDS).withReplicas(NODES).withKind(ids.kind));
+        DictionaryOptions.defaults().withShards(shards).withReplicas(NODES).withKind(ids.kind));
   }
 
   @Override

@@ -27,9 +27,13 @@ enum MadeUpIds {
   Strings rows(SplittableRandom random, int count, int known, int limit) {
     Strings rows = new Strings();
     while (rows.count() < count) {
-      boolean isNew = known == 0 || random.nextInt(10) < NEW_IN_TEN;
-      rows.add(
-          of(isNew ? random.nextInt(known, limit) : (int) Math.pow(known, random.nextDouble())));
+      if (known == 0) {
+        rows.add(of(rows.count()));
+      } else if (random.nextInt(10) < NEW_IN_TEN) {
+        rows.add(of(random.nextInt(known, limit)));
+      } else {
+        rows.add(of((int) Math.pow(known, Math.sqrt(random.nextDouble()))));
+      }
     }
     return rows;
   }

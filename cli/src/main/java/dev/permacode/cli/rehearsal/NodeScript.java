@@ -7,42 +7,71 @@ import dev.permacode.client.RowStream;
 import dev.permacode.core.strings.Strings;
 import java.util.SplittableRandom;
 
-/** What a node rehearses: a first load, and then hours from a crowd of writers and from one. */
+/** What a node rehearses: first loads, and then hours from crowds of writers and from one. */
 final class NodeScript implements Rehearsal.Script {
-  private static final int HOURS = 10;
   private static final int HANDSHAKES = 300;
   private static final int CROWD = 64;
-  private static final int ROWS_AN_HOUR = 96_000;
-  private static final int NEW_USERS_AN_HOUR = 32_000;
-  private static final int FIRST_USERS = 400_000;
+
+  /**
+   * A shard of so many strings has the kind of index, and the scattered hits, that real ones do.
+   */
+  private static final int ROWS_OF_A_LARGE_SHARD = 800_000;
 
   @Override
   public void play(MadeUpCluster cluster) {
     cluster.shakeHands(HANDSHAKES);
     for (MadeUpIds ids : MadeUpIds.values()) {
-      String name = ids.kind.toString();
-      Dictionary dictionary = cluster.create(name, ids);
-      write(
-          dictionary,
-          LoadOptions.defaults(),
-          ids.rows(new SplittableRandom(0), FIRST_USERS, 0, FIRST_USERS));
-      for (int hour = 0; hour < HOURS; hour++) {
-        String id = "hour-" + hour;
-        int known = FIRST_USERS + hour * NEW_USERS_AN_HOUR;
-        int writers = hour % 5 == 3 ? 1 : CROWD;
-        cluster
-            .scheduler()
-            .parallel(
-                writers,
-                writers,
-                part -> {
-                  SplittableRandom random = new SplittableRandom(known + part);
-                  Strings rows =
-                      ids.rows(random, ROWS_AN_HOUR / writers, known, known + NEW_USERS_AN_HOUR);
-                  write(dictionary, new LoadOptions(id, part, writers, true), rows);
-                });
+      try (Hours wide = new Hours(cluster, ids, MadeUpCluster.SHARDS)) {
+        wide.load(1, 1, 400_000);
+        wide.load(2, 1, 96_000);
+        wide.load(6, CROWD, 96_000);
+        // Code that runs once for a shard or a load needs many more loads, however small.
+        wide.load(15, 2, 12_000);
       }
-      var _ = cluster.client.drop(name);
+      try (Hours deep = new Hours(cluster, ids, 1)) {
+        deep.load(1, 1, ROWS_OF_A_LARGE_SHARD);
+        deep.load(10, CROWD, 8_000);
+      }
+    }
+  }
+
+  private static final class Hours implements AutoCloseable {
+    private final MadeUpCluster cluster;
+    private final MadeUpIds ids;
+    private final Dictionary dictionary;
+    private int users;
+
+    Hours(MadeUpCluster cluster, MadeUpIds ids, int shards) {
+      this.cluster = cluster;
+      this.ids = ids;
+      this.dictionary = cluster.create(ids.kind.toString(), ids, shards);
+    }
+
+    void load(int times, int writers, int rows) {
+      for (int i = 0; i < times; i++) {
+        load(writers, rows);
+        cluster.awaitCompilers();
+      }
+    }
+
+    @Override
+    public void close() {
+      var _ = cluster.client.drop(ids.kind.toString());
+    }
+
+    private void load(int writers, int rows) {
+      int known = users;
+      users += known == 0 ? rows : rows / 3;
+      cluster
+          .scheduler()
+          .parallel(
+              writers,
+              writers,
+              part ->
+                  write(
+                      dictionary,
+                      new LoadOptions("after-" + known, part, writers, true),
+                      ids.rows(new SplittableRandom(known + part), rows / writers, known, users)));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.server.Node;
+import dev.permacode.server.priority.Compilers;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 public final class Rehearsal implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Rehearsal.class.getName());
 
-  /** Smaller clusters' loads are too short for a rehearsal's 20 core-seconds to pay. */
+  /** Smaller clusters' loads are too short for a rehearsal's 40 core-seconds to pay. */
   private static final int LEAST_NODES = 8;
 
   private static final long LEAST_BYTES_OF_A_NODE = 256 << 20;
@@ -134,6 +135,7 @@ public final class Rehearsal implements AutoCloseable {
         }
       }
       var _ = play.get();
+      Compilers.ofThisProcess().giveWayOnFewCores();
       LOG.log(
           Level.INFO,
           "Rehearsed for %d s, so the first load will find its code compiled."

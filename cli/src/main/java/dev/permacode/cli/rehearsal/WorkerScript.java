@@ -43,7 +43,7 @@ public record WorkerScript(
 
   private void playWith(MadeUpIds ids, MadeUpCluster cluster, Path folder) throws IOException {
     String name = ids.kind.toString();
-    var dictionary = cluster.create(name, ids);
+    var dictionary = cluster.create(name, ids, MadeUpCluster.SHARDS);
     // Each export has the last one's strings too, so its load meets known ones and new ones.
     for (int step = 0; step < 2; step++) {
       var _ =
@@ -53,7 +53,7 @@ public record WorkerScript(
     var _ = cluster.client.drop(name);
     for (int round = 0; round < ROUNDS; round++) {
       String again = name + round;
-      var _ = cluster.create(again, ids);
+      var _ = cluster.create(again, ids, MadeUpCluster.SHARDS);
       for (int step = 0; step < 2; step++) {
         run(
             cluster,
@@ -61,6 +61,7 @@ public record WorkerScript(
             "load %s %s-%d --column value --codes-only --out codes --json"
                 .formatted(again, name, step));
         Folders.delete(folder.resolve("codes"));
+        cluster.awaitCompilers();
       }
       var _ = cluster.client.drop(again);
     }

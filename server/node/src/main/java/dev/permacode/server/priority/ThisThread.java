@@ -18,6 +18,7 @@ final class ThisThread {
   private static final long SET_CALL =
       Map.of("amd64", 314L, "aarch64", 274L).getOrDefault(System.getProperty("os.arch"), -1L);
 
+  private static final long CALLER = 0;
   private static final long ATTRIBUTE_BYTES = 48;
   private static final int FLAGS_AT = 8;
   private static final int NICENESS_AT = 16;
@@ -41,7 +42,13 @@ final class ThisThread {
   }
 
   static void beNicerBy(int steps) {
+    makeNicerBy(CALLER, steps);
+  }
+
+  /** The same for another thread of this process, by the kernel's id. */
+  static void makeNicerBy(long thread, int steps) {
     change(
+        thread,
         attributes ->
             attributes.set(JAVA_INT, NICENESS_AT, attributes.get(JAVA_INT, NICENESS_AT) + steps));
   }
@@ -51,6 +58,7 @@ final class ThisThread {
     if (HAS_SHORT_TURNS.get() != wanted) {
       HAS_SHORT_TURNS.set(wanted);
       change(
+          CALLER,
           attributes -> {
             attributes.set(JAVA_LONG, TURN_AT, wanted ? SHORT_TURN_NANOS : 0);
             attributes.set(JAVA_LONG, FLAGS_AT, RESET_ON_FORK);
@@ -58,19 +66,19 @@ final class ThisThread {
     }
   }
 
-  private static void change(Consumer<MemorySegment> edit) {
+  private static void change(long thread, Consumer<MemorySegment> edit) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
-      if (SET_CALL > 0 && call(SET_CALL + 1, attributes, ATTRIBUTE_BYTES)) {
+      if (SET_CALL > 0 && call(SET_CALL + 1, thread, attributes, ATTRIBUTE_BYTES)) {
         edit.accept(attributes);
-        call(SET_CALL, attributes, 0);
+        call(SET_CALL, thread, attributes, 0);
       }
     }
   }
 
-  private static boolean call(long number, MemorySegment attributes, long size) {
+  private static boolean call(long number, long thread, MemorySegment attributes, long size) {
     try {
-      return (long) Libc.SYSCALL.invokeExact(number, 0L, attributes, size, 0L) == 0;
+      return (long) Libc.SYSCALL.invokeExact(number, thread, attributes, size, 0L) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

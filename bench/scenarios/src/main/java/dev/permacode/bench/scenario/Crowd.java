@@ -11,6 +11,7 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.RowStream;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -79,6 +80,16 @@ final class Crowd implements AutoCloseable {
     List.of(parts).forEach(Load::close);
     check(rows, codes, result);
     return new Timed(seconds.join(), result.strikes());
+  }
+
+  /** Opens every writer's connections between loads, as workers do. */
+  void connect() {
+    for (Address node :
+        clients.getFirst().status().nodes().stream()
+            .map(it -> Address.parse(it.address()))
+            .toList()) {
+      clients.forEach(client -> client.context().transport().prepare(node));
+    }
   }
 
   /** The leading node's number, at less cost than a command has. */

@@ -16,9 +16,9 @@ import dev.permacode.bench.lab.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,6 +66,12 @@ public final class Fleet extends Scenario {
   @Option(names = "--gap", paramLabel = "<ms>", description = "After each hour. Default: 1500.")
   private long gapMillis = 1500;
 
+  @Option(names = "--each-node", description = "Also show each node, to compare their settings.")
+  private boolean showsEachNode;
+
+  @Option(names = "--connect-late", description = "After a restart, only as the hour begins.")
+  private boolean connectsLate;
+
   @Override
   void adjust(LabOptions options) throws IOException {
     if (cores < 1 || hours < 1 || repeats < 1) {
@@ -109,6 +115,9 @@ public final class Fleet extends Scenario {
     Cluster cluster = lab.cluster();
     if (mishap == Mishap.RESTARTED) {
       nodes.restartAll();
+      if (!connectsLate) {
+        crowd.connect();
+      }
       lab.awaitIdleNodes();
       return hour(lab, crowd, _ -> {});
     }
@@ -143,31 +152,32 @@ public final class Fleet extends Scenario {
 
   /** A node's figures are the mean of those that don't lead, since a fleet has one leader. */
   private Figures hour(Lab lab, Crowd crowd, Lab.Meanwhile meanwhile) throws IOException {
-    Cluster cluster = lab.cluster();
     int leader = crowd.leader();
-    List<ProcessHandle> nodes = cluster.runningNodes();
-    List<ProcessHandle> followers =
-        IntStream.range(0, nodes.size())
-            .filter(node -> node != leader || nodes.size() == 1)
-            .mapToObj(nodes::get)
-            .toList();
-    double[] all = followers.stream().mapToDouble(Proc::coreSeconds).toArray();
-    double[] compilers = followers.stream().mapToDouble(Proc::compilerCoreSeconds).toArray();
+    List<ProcessHandle> nodes = lab.cluster().runningNodes();
+    double[] all = nodes.stream().mapToDouble(Proc::coreSeconds).toArray();
+    double[] compilers = nodes.stream().mapToDouble(Proc::compilerCoreSeconds).toArray();
     Crowd.Timed load = crowd.load(lab.traffic().hour(lab.ledger().size()), meanwhile);
     Meter.pause(Duration.ofMillis(gapMillis));
-    return new Figures()
-        .with(WALL, load.seconds())
-        .with("strikes", (double) load.strikes())
-        .with(NODE, meanRise(followers, all, Proc::coreSeconds))
-        .with("compilers_core_s", meanRise(followers, compilers, Proc::compilerCoreSeconds));
+    Arrays.setAll(all, node -> Proc.coreSeconds(nodes.get(node)) - all[node]);
+    Arrays.setAll(compilers, node -> Proc.compilerCoreSeconds(nodes.get(node)) - compilers[node]);
+    int[] followers =
+        IntStream.range(0, nodes.size())
+            .filter(node -> nodes.get(node).isAlive() && (node != leader || nodes.size() == 1))
+            .toArray();
+    Figures figures =
+        new Figures()
+            .with(WALL, load.seconds())
+            .with("strikes", (double) load.strikes())
+            .with(NODE, meanOf(all, followers))
+            .with("compilers_core_s", meanOf(compilers, followers));
+    for (int node = 0; showsEachNode && node < nodes.size(); node++) {
+      String name = (node == leader ? "leader_" : "node_") + node;
+      figures.with(name, all[node]).with(name + "_compilers", compilers[node]);
+    }
+    return figures;
   }
 
-  private static double meanRise(
-      List<ProcessHandle> nodes, double[] before, ToDoubleFunction<ProcessHandle> used) {
-    return IntStream.range(0, before.length)
-        .filter(i -> nodes.get(i).isAlive())
-        .mapToDouble(i -> used.applyAsDouble(nodes.get(i)) - before[i])
-        .average()
-        .orElse(0);
+  private static double meanOf(double[] seconds, int[] nodes) {
+    return Arrays.stream(nodes).mapToDouble(node -> seconds[node]).average().orElse(0);
   }
 }

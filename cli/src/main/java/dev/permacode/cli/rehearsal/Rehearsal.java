@@ -1,6 +1,7 @@
 package dev.permacode.cli.rehearsal;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.ClusterStatus;
@@ -39,6 +40,7 @@ public final class Rehearsal implements AutoCloseable {
 
   private static final Duration LOOK_FOR_WORK_EVERY = Duration.ofMillis(20);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(250);
+  private static final Duration LONGEST_CLEARING_AWAY = Duration.ofSeconds(5);
 
   /** What is rehearsed. An interrupt must end it. */
   interface Script {
@@ -151,11 +153,18 @@ public final class Rehearsal implements AutoCloseable {
     }
   }
 
-  /** For long enough that a script can delete its scratch files. */
-  private static void awaitEnd(Thread thread) {
-    try {
-      var _ = thread.isAlive() && thread.join(Duration.ofSeconds(5));
-    } catch (InterruptedException e) {
+  /** For long enough that a script can delete its scratch files, even if the process is ending. */
+  private void awaitEnd(Thread thread) {
+    Deadline patience = new Deadline(scheduler, LONGEST_CLEARING_AWAY);
+    boolean interrupted = false;
+    while (thread.isAlive() && !patience.passed()) {
+      try {
+        var _ = thread.join(patience.left());
+      } catch (InterruptedException processEnds) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
       Thread.currentThread().interrupt();
     }
   }

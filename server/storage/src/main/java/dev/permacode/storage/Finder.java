@@ -22,6 +22,9 @@ public final class Finder {
   /** So many keys stay in the processor's cache from run to run. */
   private static final int BATCH_IN_MEMORY = 8192;
 
+  /** Fewer keys would leave the disk's queue half empty. */
+  private static final int LEAST_IN_A_TURN = 256;
+
   private final PackHoldings holdings;
   private final Indexes indexes;
   private final KeyedHash secondHash;
@@ -34,7 +37,13 @@ public final class Finder {
   private int[] roomForMisses = {};
 
   /** The strings {@code from} to {@code to}, which are all of this shard. */
-  public record Part(int shard, Chain chain, int from, int to) {}
+  public record Part(int shard, Chain chain, int from, int to) {
+    /** One of so many equal shares of it. */
+    private Part share(long number, int shares) {
+      int start = from + (int) (number * (to - from) / shares);
+      return new Part(shard, chain, start, from + (int) ((number + 1) * (to - from) / shares));
+    }
+  }
 
   /**
    * What a second search went through: the shard's strings with codes up to {@code size}, of which
@@ -69,12 +78,7 @@ public final class Finder {
       this.terms = terms;
       this.checked = checked;
       this.misses = misses;
-      int count = 0;
-      for (int i = 0; i < codes.length; i++) {
-        misses[count] = i;
-        count += (int) ((codes[i] - 1) >>> 63);
-      }
-      this.missCount = count;
+      this.missCount = listMisses(codes, 0, codes.length, misses);
     }
 
     /** The outcome for just these of the strings, in this order. */
@@ -128,16 +132,44 @@ public final class Finder {
   public Found findNew(int shard, Chain chain, long size, OpenBlock strings, long[] hashes) {
     // Taken first, so that it is closed if the search proves wrong.
     RecentStrings.Search recent = holdings.recent().searchFor(secondHash, strings, hashes);
-    List<Part> all = List.of(new Part(shard, chain, 0, hashes.length));
-    long[] codes = find(all, size, strings, hashes, recent);
-    SecondSearch search = new SecondSearch(holdings.spec(), holdings.shard(shard), chain, size);
-    Found found = listMisses(codes, new Checked(size, search.count()));
-    Misses misses = new Misses(secondHash, strings, hashes, found.misses);
-    // Before the search: a key that changes in the list after this has no term, or the wrong one.
-    noteTerms(found, misses);
-    confirm(search, new Part(shard, chain, 0, found.missCount), size, misses);
-    recent.add(shard, chain, codes);
+    Part all = new Part(shard, chain, 0, hashes.length);
+    Found found = indexes.reading(() -> searchTwice(all, size, strings, hashes, recent));
+    recent.add(shard, chain, found.codes);
     return found;
+  }
+
+  /** The two searches take turns, so that the second reads nothing from the disk again. */
+  private Found searchTwice(
+      Part all, long size, OpenBlock strings, long[] hashes, FirstSearch.Known known) {
+    makeRoomFor(hashes.length);
+    ShardHolding holding = holdings.shard(all.shard);
+    FirstSearch search = new FirstSearch(first, size, strings, hashes, known);
+    Misses misses = new Misses(secondHash, strings, hashes, roomForMisses);
+    Checked checked = new Checked(size, Long.MAX_VALUE);
+    int inTurn = keysInATurn(holding.index.parts());
+    int turns = Math.max(1, Math.ceilDiv(hashes.length, inTurn));
+    for (int turn = 0; turn < turns; turn++) {
+      Part part = all.share(turn, turns);
+      held.clear();
+      searchInBatches(search, List.of(part), size);
+      SecondSearch again = new SecondSearch(holdings.spec(), holding, all.chain, size);
+      int missCount = listMisses(search.codes(), part.from, part.to, misses.keys);
+      // Before the search: a key that changes in the list after this has no term, or the wrong one.
+      noteTerms(misses, missCount);
+      confirm(again, new Part(all.shard, all.chain, 0, missCount), size, misses);
+      checked = checked.least(new Checked(size, again.count()));
+    }
+    return new Found(search.codes(), roomForTerms, roomForMisses, checked);
+  }
+
+  /**
+   * As many as the held pages have room for. With no level a key asks too many runs for that, and
+   * short turns would cut up the passes through them.
+   */
+  private int keysInATurn(IndexParts index) {
+    return index.level().isEmpty() || index.lacksASlice() || !indexes.hasOutgrownCache()
+        ? Integer.MAX_VALUE
+        : Math.max(LEAST_IN_A_TURN, held.capacity() / (1 + index.young().size()));
   }
 
   /** From now on, {@link #find} gives way to other work at the disk. */
@@ -146,19 +178,28 @@ public final class Finder {
     return this;
   }
 
-  private Found listMisses(long[] codes, Checked checked) {
-    if (roomForTerms.length < codes.length) {
-      roomForTerms = new long[codes.length + codes.length / 8];
+  private void makeRoomFor(int keys) {
+    if (roomForTerms.length < keys) {
+      roomForTerms = new long[keys + keys / 8];
       roomForMisses = new int[roomForTerms.length];
     }
-    Arrays.fill(roomForTerms, 0, codes.length, 0);
-    return new Found(codes, roomForTerms, roomForMisses, checked);
+    Arrays.fill(roomForTerms, 0, keys, 0);
   }
 
-  private void noteTerms(Found found, Misses misses) {
-    for (int i = 0; i < found.missCount; i++) {
-      int key = found.misses[i];
-      found.terms[key] = misses.strings.digestTerm(secondHash, key, misses.hashes[key]);
+  /** Lists those of the keys {@code from} to {@code to} that have no code, and counts them. */
+  private static int listMisses(long[] codes, int from, int to, int[] into) {
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      into[count] = i;
+      count += (int) ((codes[i] - 1) >>> 63);
+    }
+    return count;
+  }
+
+  private void noteTerms(Misses misses, int count) {
+    for (int i = 0; i < count; i++) {
+      int key = misses.keys[i];
+      roomForTerms[key] = misses.strings.digestTerm(secondHash, key, misses.hashes[key]);
     }
   }
 
@@ -189,25 +230,29 @@ public final class Finder {
     return indexes.reading(
         () -> {
           FirstSearch search = new FirstSearch(first, size, strings, hashes, known);
-          List<FirstSearch.Part> together = new ArrayList<>();
-          int room = batch;
-          for (Part part : parts) {
-            ShardIndex.View view = viewOf(part, size);
-
-            for (int from = part.from, step; from < part.to; from += step) {
-              step = Math.min(room, part.to - from);
-              together.add(new FirstSearch.Part(view, from, from + step));
-              room -= step;
-              if (room == 0) {
-                search.search(together);
-                together.clear();
-                room = batch;
-              }
-            }
-          }
-          search.search(together);
+          searchInBatches(search, parts, size);
           return search.codes();
         });
+  }
+
+  private void searchInBatches(FirstSearch search, List<Part> parts, long size) {
+    List<FirstSearch.Part> together = new ArrayList<>();
+    int room = batch;
+    for (Part part : parts) {
+      ShardIndex.View view = viewOf(part, size);
+
+      for (int from = part.from, step; from < part.to; from += step) {
+        step = Math.min(room, part.to - from);
+        together.add(new FirstSearch.Part(view, from, from + step));
+        room -= step;
+        if (room == 0) {
+          search.search(together);
+          together.clear();
+          room = batch;
+        }
+      }
+    }
+    search.search(together);
   }
 
   /** Throws if one of the strings is there after all. They must have been hashed afresh. */

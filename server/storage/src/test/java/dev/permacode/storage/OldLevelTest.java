@@ -243,6 +243,16 @@ class OldLevelTest {
   }
 
   @Test
+  void bothSearchesTogetherReadALevelOnceThoughItOutgrowsTheCache() {
+    load(200_000);
+    fold(50_000);
+    List<String> asked = reference.byShard(ids(loaded - 10, loaded + 20_000)).getFirst();
+    long slices = level().slices().stream().mapToLong(IndexRun::bytes).sum();
+    assertThat(bytesReadBy(() -> replica.assertAnswers(reference.head(), 0, asked)))
+        .isBetween(slices / 2, slices * 3 / 2);
+  }
+
+  @Test
   void aLostSliceIsRebuiltAloneFromItsShareOfTheStrings() {
     load(40_000, 100, 100, 40_000);
     fold(10_000);

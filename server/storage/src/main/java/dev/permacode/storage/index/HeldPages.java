@@ -12,18 +12,19 @@ public final class HeldPages {
   private record Name(IndexRun run, int number) {}
 
   private final Map<Name, byte[]> pages = new HashMap<>();
-  private final long mostPages;
+  private final int mostPages;
 
   public HeldPages(long mostBytes) {
-    this.mostPages = mostBytes / RunPage.BYTES;
+    this.mostPages = Math.toIntExact(mostBytes / RunPage.BYTES);
   }
 
   public void clear() {
     pages.clear();
   }
 
-  boolean hasRoomForAny() {
-    return mostPages > 0;
+  /** In pages. */
+  public int capacity() {
+    return mostPages;
   }
 
   boolean has(IndexRun run, int number, IndexRun.Copy copy) {

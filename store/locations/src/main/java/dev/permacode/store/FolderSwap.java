@@ -23,35 +23,43 @@ record FolderSwap(LocalFile folder) implements SwapFile {
   private static final String HEAD = ".head";
   private static final String RECORD = ".record";
 
-  /** A listing can miss a head that is being renamed, or show one whose record has just gone. */
+  /**
+   * A listing can show a head that is being renamed twice or not at all, or one that has just gone.
+   */
   private static final int MOST_LISTINGS = 20;
 
   @Override
   public Optional<Revision> read() throws IOException {
     for (int listings = 1; ; listings++) {
       Set<String> names = folder.names();
-      Optional<String> head = tags(names, HEAD).findFirst();
-      if (head.isPresent()) {
+      List<String> heads = tags(names, HEAD).toList();
+      if (heads.size() == 1) {
+        String head = heads.getFirst();
         // A power cut could still undo a rename that its writer has not flushed.
         folder.flush();
         try {
-          return Optional.of(
-              new Revision(Files.readAllBytes(path(head.get(), RECORD)), head.get()));
+          return Optional.of(new Revision(Files.readAllBytes(path(head, RECORD)), head));
         } catch (NoSuchFileException replaced) {
-          if (Files.exists(path(head.get(), HEAD))) {
-            return Optional.of(new Revision(new byte[0], head.get()));
+          if (Files.exists(path(head, HEAD))) {
+            return Optional.of(new Revision(new byte[0], head));
           }
         }
       } else if (names.isEmpty() && (listings > 1 || !folder.isFolder())) {
         return Optional.empty();
       }
       if (listings == MOST_LISTINGS) {
-        throw new FileSystemException(
-            folder.toString(),
-            null,
-            folder.name() + " has no file that ends in " + HEAD + ". If that lasts, move it away");
+        throw new FileSystemException(folder.toString(), null, folder.name() + troubleWith(heads));
       }
     }
+  }
+
+  /** Nothing shows which of several is the newest. */
+  private static String troubleWith(List<String> heads) {
+    return heads.isEmpty()
+        ? " has no file that ends in " + HEAD + ". If that lasts, move it away"
+        : " has several files that end in "
+            + HEAD
+            + ", as when a folder is copied over an earlier copy. Copy it afresh into an empty folder, or move it away";
   }
 
   private static Stream<String> tags(Set<String> names, String ending) {

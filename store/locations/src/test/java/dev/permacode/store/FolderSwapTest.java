@@ -58,6 +58,16 @@ class FolderSwapTest {
   }
 
   @Test
+  void aCopyOverAnEarlierCopyIsRefused() throws IOException {
+    String first = file().swap(Optional.empty(), bytes("a")).orElseThrow();
+    assertThat(file().swap(Optional.of(first), bytes("b"))).isPresent();
+    Files.write(folder.resolve("record/" + first + ".record"), bytes("a"));
+    Files.createFile(folder.resolve("record/" + first + ".head"));
+
+    assertThatThrownBy(file()::read).hasMessageContaining("several files");
+  }
+
+  @Test
   void bytesWithoutAHeadAreNotTakenForNoFile() throws IOException {
     Files.delete(
         folder.resolve(

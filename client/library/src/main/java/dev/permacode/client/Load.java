@@ -18,6 +18,7 @@ import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.SickLinks;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.security.Identity;
 import dev.permacode.core.values.Fraction;
@@ -46,6 +47,9 @@ public final class Load implements AutoCloseable {
 
   /** Longer than the coordinator takes to give the part of a dead run to another. */
   private static final Duration RIVAL_IS_ALIVE = Duration.ofSeconds(5);
+
+  /** More would cost a stand-in with a cold cache longer than a late link takes. */
+  private static final int FEW_ROWS = 4096;
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -272,6 +276,9 @@ public final class Load implements AutoCloseable {
     }
     List<Receipt.Facts> receipts = receiptsOf(crew);
     enlist(receipts, read);
+    if (options.parts() == 1 && receipts.isEmpty() && waves.rows() <= FEW_ROWS) {
+      router.choice.avoid(SickLinks.State.LATE);
+    }
     // Every node would be sent every part's list of shards, so only a lone part has one.
     participation.announceSending(
         options.parts() == 1 ? Optional.of(waves.keepToTouchedShards()) : Optional.empty());

@@ -64,6 +64,7 @@ class PlantedBugTest {
             HealingPlants.ALL,
             ErasurePlants.ALL,
             FencePlants.ALL,
+            ZonePlants.ALL,
             WitnessPlants.ALL)
         .flatMap(List::stream)
         .flatMap(PlantedBugTest::withStorms)

@@ -11,6 +11,7 @@ import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.SickLinks;
 import dev.permacode.core.protocol.Topology;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,29 @@ public record ClientContext(
     List<Address> addresses,
     CatalogClient catalog,
     ClientOptions options,
-    int fanOut) {
+    int fanOut,
+    SickLinks links) {
+
+  public ClientContext(
+      Scheduler scheduler,
+      Transport transport,
+      Disk spill,
+      Optional<Disk> state,
+      List<Address> addresses,
+      CatalogClient catalog,
+      ClientOptions options,
+      int fanOut) {
+    this(
+        scheduler,
+        transport,
+        spill,
+        state,
+        addresses,
+        catalog,
+        options,
+        fanOut,
+        new SickLinks(scheduler, transport));
+  }
 
   public <R extends Reply> R ask(CatalogRequest<R> request) {
     return catalog.call(request, options.timeout());
@@ -38,7 +61,7 @@ public record ClientContext(
   ClientContext sharingMemory(int ways) {
     ClientOptions smaller = options.withMemoryBytes(options.memoryBytes() / ways);
     return new ClientContext(
-        scheduler, transport, spill, state, addresses, catalog, smaller, fanOut);
+        scheduler, transport, spill, state, addresses, catalog, smaller, fanOut, links);
   }
 
   /** The memory that a run may fill with what it keeps for later. */

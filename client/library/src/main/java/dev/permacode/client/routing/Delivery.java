@@ -88,7 +88,13 @@ final class Delivery<P extends Parcel> {
       this.mayTryTwice = shipment.request() instanceof NodeRequest.Pinned;
       if (mayTryTwice) {
         var unused = call.future().thenRun(this::noteAnswer);
+      } else if (router.watchesLinks && keys <= FEW_KEYS) {
+        var unused = call.future().thenRun(this::timeLink);
       }
+    }
+
+    private void timeLink() {
+      shardMap.context.links().noteAnswer(shardMap.topology(), route.node(), call.age());
     }
 
     private void noteAnswer() {
@@ -254,6 +260,9 @@ final class Delivery<P extends Parcel> {
       throw failure;
     }
     choice.strike(trip.route);
+    if (router.watchesLinks && failure.kind() == Kind.UNAVAILABLE) {
+      shardMap.context.links().suspect(shardMap.topology(), trip.route.node());
+    }
     shardMap.refreshSoon();
     int failures = trip.failures + 1;
     boolean triedAll = failures >= shardMap.spec.replicas();

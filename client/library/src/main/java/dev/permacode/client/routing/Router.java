@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.SickLinks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,6 +65,9 @@ public final class Router {
   /** A run gets its timeout again, once, if a node that hangs has used it up. */
   final AtomicBoolean mayExtend;
 
+  /** A lookup has its second tries, and a crowd of writers would flood a node with probes. */
+  final boolean watchesLinks;
+
   private final ShardMap shardMap;
 
   private Router(
@@ -75,6 +79,7 @@ public final class Router {
             shardMap,
             pauseAllowed,
             parts < shardMap.context.fanOut() ? OptionalInt.empty() : OptionalInt.of(part));
+    this.watchesLinks = !choice.anyHolder && parts < shardMap.context.fanOut();
     this.secondTries = new SecondTries(shardMap.context.scheduler());
     this.grid = new Grid(shardMap, choice, liveness, part, parts);
     this.mayExtend = new AtomicBoolean(!choice.anyHolder);
@@ -105,6 +110,7 @@ public final class Router {
     Router router =
         new Router(
             shardMap, new ServerChoice(shardMap, Scheduler.FOREVER, false), patience, part, parts);
+    router.choice.avoid(SickLinks.State.SILENT);
     if (parts >= shardMap.context.fanOut() && !router.grid.isInUse()) {
       shardMap.context.scheduler().execute(router::connectToAll);
     }

@@ -6,7 +6,9 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.SickLinks;
 import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,6 +56,20 @@ public final class ServerChoice {
   public void merge(Strikes others) {
     if (add(others)) {
       newStrikes.raise();
+    }
+  }
+
+  /** Gives a first strike to each node whose link has lately been found in that state. */
+  public void avoid(SickLinks.State state) {
+    SickLinks links = shardMap.context.links();
+    if (links.hasSuspects()) {
+      Topology topology = shardMap.topology();
+      int[] sick =
+          Arrays.stream(shardMap.layout().nodes())
+              .filter(node -> links.to(topology, node) == state)
+              .sorted()
+              .toArray();
+      merge(new Strikes(sick, Arrays.stream(sick).map(node -> 1).toArray()));
     }
   }
 

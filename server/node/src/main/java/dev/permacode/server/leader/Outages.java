@@ -42,6 +42,7 @@ final class Outages {
   /** Their replicas' leaving gives them room, which must not bring the replicas back. */
   private final Set<Integer> foundFull = new HashSet<>();
 
+  private final AbsentRacks absentRacks;
   private final Deadline coldStart;
   private volatile Set<Integer> shortOfRoom = Set.of();
 
@@ -49,6 +50,7 @@ final class Outages {
     this.office = office;
     this.pulses = pulses;
     this.repairAfter = repairAfter;
+    this.absentRacks = new AbsentRacks(office, pulses, repairAfter);
     this.coldStart = new Deadline(office.scheduler, repairAfter);
   }
 
@@ -64,6 +66,7 @@ final class Outages {
     }
     shortOfRoom = findShortOfRoom(staying);
     members.forEach(member -> update(member.id()));
+    absentRacks.update(this::of);
     if (coldStart.passed()
         || members.stream().allMatch(it -> it.draining() || heardInFull.contains(it.id()))
         || 2 * staying.values().stream().filter(Reply.Health::pastColdStart).count()
@@ -121,7 +124,7 @@ final class Outages {
     return nodes.stream().mapToLong(measure).average().orElse(0);
   }
 
-  private static long capacity(Reply.Health health) {
+  static long capacity(Reply.Health health) {
     return health.bytes() + health.space().spareBytes();
   }
 
@@ -151,7 +154,12 @@ final class Outages {
 
   /** The members that should hold shards: not those that are draining, or long out of use. */
   List<Member> eligible(int majority) {
-    return allBut(node -> hasLasted(node, repairAfter), majority);
+    return allBut(node -> hasLasted(node, repairAfter) && !absentRacks.excuses(node), majority);
+  }
+
+  /** What becomes of the replicas of each rack that is away, for people. */
+  List<String> adviceOnRacks() {
+    return absentRacks.advice();
   }
 
   /** Those that will be eligible if no lost node returns. */

@@ -196,7 +196,8 @@ final class OpenLoad implements AutoCloseable {
         // Other holders may still be copying from it.
         return current;
       }
-      current = new StagingPass(shards, this, request, routing, lacking);
+      boolean isFirst = current == null || !current.isFor(id, routing);
+      current = new StagingPass(shards, this, request, routing, lacking, isFirst);
       pass = current;
       shards.machine.scheduler().execute(current::run);
     }

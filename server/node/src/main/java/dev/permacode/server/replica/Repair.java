@@ -297,7 +297,13 @@ final class Repair {
     List<Integer> sources = new ArrayList<>(List.of(machine.membership().id()));
     Arrays.stream(layout.holdersOf(shard)).forEach(sources::add);
     layout.moves().stream().filter(move -> move.shard() == shard).forEach(m -> sources.add(m.to()));
-    sources.subList(1, sources.size()).sort(Comparator.comparing(machine.membership()::isFailing));
+    sources
+        .subList(1, sources.size())
+        .sort(
+            Comparator.comparing(
+                node ->
+                    machine.membership().isFailing(node)
+                        || machine.membership().isCutOffFrom(node)));
     return sources.stream().distinct().toList();
   }
 

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 final class StagingPass {
   private static final System.Logger LOG = System.getLogger(StagingPass.class.getName());
   private static final Duration COPY_PATIENCE = Call.HOLD.plusSeconds(4);
+  private static final Duration OVERDUE = Call.HOLD.plusMillis(100);
 
   /** So few strings take less time to stage than another thread takes to wake. */
   static final int FEW_STRINGS = 100;
@@ -51,6 +52,10 @@ final class StagingPass {
   private final StagingId id;
   private final NodeRequest.Stage request;
   private final long routingDigest;
+
+  /** A first pass syncs what it can get. A second gives a slow link all of its time. */
+  private final boolean skipsTheSilent;
+
   private final List<Integer> toServe = new ArrayList<>();
   private final Map<Integer, List<Integer>> toCopy = new TreeMap<>();
   private final Map<Integer, StagedSegment> written = new ConcurrentSkipListMap<>();
@@ -65,7 +70,13 @@ final class StagingPass {
   private volatile String trouble = "";
 
   StagingPass(
-      Shards shards, OpenLoad load, NodeRequest.Stage request, Routing routing, int[] lacking) {
+      Shards shards,
+      OpenLoad load,
+      NodeRequest.Stage request,
+      Routing routing,
+      int[] lacking,
+      boolean isFirst) {
+    this.skipsTheSilent = isFirst;
     this.shards = shards;
     this.machine = shards.machine;
     this.load = load;
@@ -315,8 +326,11 @@ final class StagingPass {
   }
 
   private Catch ask(int server, NodeRequest.Copy request, Consumer<Reply.Extent> store) {
+    if (isSkipped(server)) {
+      throw Call.late(machine.membership().topology().member(server).address());
+    }
     Call<Reply.Extents> call = machine.membership().call(server, request);
-    machine.scheduler().await(CompletableFuture.anyOf(call.future(), cancelled), COPY_PATIENCE);
+    awaitAnswer(server, call);
     if (cancelled.isDone()) {
       call.cancel();
       return Catch.NOTHING;
@@ -328,6 +342,19 @@ final class StagingPass {
       return Catch.SOME;
     }
     return reply.withheld() ? Catch.TOO_LARGE : Catch.NOTHING;
+  }
+
+  private boolean isSkipped(int server) {
+    return skipsTheSilent && machine.membership().isCutOffFrom(server);
+  }
+
+  private void awaitAnswer(int server, Call<?> call) {
+    CompletableFuture<?> over = CompletableFuture.anyOf(call.future(), cancelled);
+    while (!machine.scheduler().await(over, OVERDUE)
+        && call.age().compareTo(COPY_PATIENCE) < 0
+        && !isSkipped(server)) {
+      machine.membership().links.suspect(machine.membership().topology(), server);
+    }
   }
 
   private NodeRequest.Copy copyRequest(SegmentCopies copies, int maxBytes) {

@@ -135,7 +135,8 @@ public final class Cluster implements Closeable {
    * on the one that is wiped.
    */
   public Cluster copyWithout(Node wiped, Path home) throws IOException {
-    Set<Feature> kept = EnumSet.of(Feature.TLS, Feature.RELAYS, Feature.LOST_WITNESS);
+    Set<Feature> kept =
+        EnumSet.of(Feature.TLS, Feature.ZONES, Feature.RELAYS, Feature.LOST_WITNESS);
     kept.retainAll(features);
     Cluster copy =
         new Cluster(
@@ -210,6 +211,9 @@ public final class Cluster implements Closeable {
             "--repair-after=" + repairAfter.toSeconds(),
             "--abandon-after=4",
             "--scrub-every=20");
+    if (has(Feature.ZONES)) {
+      command.command().add("--rack=zone-" + index % Node.ZONES);
+    }
     Files.createDirectories(witness());
     if (has(Feature.LOST_WITNESS)) {
       command.environment().put("XDG_STATE_HOME", witness().toString());

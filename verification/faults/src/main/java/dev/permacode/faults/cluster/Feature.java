@@ -5,6 +5,8 @@ public enum Feature {
   /** A fan-out of 2, so that a few nodes, and the parts of a load, speak through relays. */
   RELAYS,
   TLS,
+  /** The nodes take turns in being in three racks. */
+  ZONES,
   /** A gateway, which is failed too, and its callers. */
   GATEWAY,
   /** Commands use a local worker and three of the cluster's, which are failed too. */

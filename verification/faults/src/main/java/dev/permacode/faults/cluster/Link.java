@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** A proxy for the connections that one party makes to one node. */
@@ -21,7 +22,11 @@ final class Link implements Closeable {
     volatile boolean cut;
 
     volatile int delayMillis;
+    volatile int lostPercent;
   }
+
+  /** Linux's shortest wait before it sends a packet again. */
+  private static final int RESEND_MILLIS = 200;
 
   private final ServerSocket entrance = new ServerSocket();
   private final InetSocketAddress exit;
@@ -86,7 +91,8 @@ final class Link implements Closeable {
   private Sorter.End end(Socket socket, Flow flow) throws IOException {
     socket.setTcpNoDelay(true);
     return bytes -> {
-      int delayMillis = flow.delayMillis;
+      boolean isLost = ThreadLocalRandom.current().nextInt(100) < flow.lostPercent;
+      int delayMillis = flow.delayMillis + (isLost ? RESEND_MILLIS : 0);
       if (delayMillis > 0) {
         Waits.sleep(delayMillis);
       }

@@ -170,6 +170,14 @@ public final class Network implements Closeable {
     }
   }
 
+  /** As TCP shows it: that share of the party's sends and receipts wait to be sent again. */
+  public void losePackets(int party, int percent) {
+    for (int other = 0; other < parties; other++) {
+      flows[party][other].lostPercent = percent;
+      flows[other][party].lostPercent = percent;
+    }
+  }
+
   public void resetConnections(int party) {
     linksOf.get(party).forEach(Link::reset);
   }
@@ -179,6 +187,7 @@ public final class Network implements Closeable {
       for (Flow flow : row) {
         flow.cut = false;
         flow.delayMillis = 0;
+        flow.lostPercent = 0;
       }
     }
   }

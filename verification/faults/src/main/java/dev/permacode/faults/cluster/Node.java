@@ -6,6 +6,8 @@ import java.nio.file.Path;
 
 /** One node's process and folder. */
 public final class Node extends Daemon {
+  public static final int ZONES = 3;
+
   public final int index;
   public final Address address;
   public final Path folder;
@@ -23,6 +25,11 @@ public final class Node extends Daemon {
     this.address = address;
     this.folder = folder;
     this.disk = disk;
+  }
+
+  /** It is told of that only with {@link Feature#ZONES}. */
+  public int zone() {
+    return index % ZONES;
   }
 
   public Path catalog() {

@@ -62,7 +62,10 @@ public record Plan(
                     Feature.JOINED_LOADS,
                     Feature.MANY_DICTIONARIES),
                 new Plan(
-                    "lifetimes", 4, HASTY, Nemesis.of(100), Feature.LIFETIMES, Feature.IMPORTS)))
+                    "lifetimes", 4, HASTY, Nemesis.of(100), Feature.LIFETIMES, Feature.IMPORTS),
+                new Plan("zones-of-one", 3, NEVER, Zones::inTurn, Feature.ZONES, COLD_STARTS),
+                new Plan(
+                    "zones-of-two", 6, HASTY, Zones::inTurn, Feature.ZONES, Feature.JOINED_LOADS)))
         .flatMap(plans -> plans)
         .toList();
   }

@@ -79,7 +79,7 @@ class UnwitnessedActsTest extends OperatedCluster {
 
   /** Leaves the value staged by a writer that has died, and returns that writer's withdrawal. */
   private CatalogRequest.Withdraw stageWithoutCommit(String value) {
-    cluster.network.setDetainer((request, isReply, _) -> !isReply && isRebase(request));
+    cluster.network.setDetainer((request, isReply, _) -> !isReply && is(request, NodeRequest.Rebase.class));
     Scene.Client writer = scene.new Client();
     var _ = writer.start(it -> load(it, IDS, value));
     assertThat(scene.world.runUntil(() -> isOnAnyDisk(value), A_WHILE)).isTrue();
@@ -89,9 +89,9 @@ class UnwitnessedActsTest extends OperatedCluster {
     return new CatalogRequest.Withdraw(last.writer(), last.phase(), "");
   }
 
-  private static boolean isRebase(byte[] request) {
+  private static boolean is(byte[] request, Class<?> kind) {
     return request[0] == Envelope.SERVICE
-        && Envelope.decode(request).request() instanceof NodeRequest.Rebase;
+        && kind.isInstance(Envelope.decode(request).request());
   }
 
   @Test
@@ -201,6 +201,9 @@ class UnwitnessedActsTest extends OperatedCluster {
     backUp(IDS);
     call(it -> it.drop(IDS));
     cutsOffTheWitness = Command.FinishRestore.class::isInstance;
+    // The witness then has every version before the strings have arrived.
+    cluster.network.setDetainer((request, _, _) -> is(request, NodeRequest.Prove.class));
+    scene.world.after(Duration.ofSeconds(3), () -> cluster.network.setDetainer((_, _, _) -> false));
 
     assertThat(scene.finish(scene.new Client().start(it -> restoreBackup(it, IDS))))
         .isCompletedExceptionally();
@@ -219,6 +222,7 @@ class UnwitnessedActsTest extends OperatedCluster {
     assertThat(scene.finish(scene.new Client().start(it -> it.resume(IDS, 2))))
         .isCompletedExceptionally();
     assertThat(isOnAnyDisk("lost-value")).isTrue();
+    assertThat(all(requests, NodeRequest.Pulse.class)).allMatch(it -> it.abandoned().isEmpty());
 
     bringTheWitnessBack();
     assertThat(isOnAnyDisk("lost-value")).isFalse();

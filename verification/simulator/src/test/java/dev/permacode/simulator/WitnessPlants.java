@@ -9,6 +9,10 @@ final class WitnessPlants {
   private static final String KEEPER = "server.leader.WitnessKeeper";
   private static final String LEADER = "server.leader.Leader";
 
+  /** R13 alone would keep the load's files, and so hide a needless abort. */
+  private static final Edit SWEEPS_UNWITNESSED =
+      new Edit("server.replica.Replica", "witnessed.restrict(progress)", "progress");
+
   static final List<Plant> ALL =
       List.of(
           new Plant(
@@ -49,11 +53,12 @@ final class WitnessPlants {
               new Edit(
                   LEADER,
                   "options.abandonAfter(), witness.hasVouched()",
-                  "options.abandonAfter(), true")),
+                  "options.abandonAfter(), true"),
+              SWEEPS_UNWITNESSED),
           new Plant(
               "a catalog that is not vouched for lets a load be withdrawn",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotWithdrawn",
-              new Edit(LEADER, "witness.requireVouchedFor(request.writer().dictionary());", "")),
+              new Edit(LEADER, "witness.requireVouchedFor(request.writer().dictionary());", ""), SWEEPS_UNWITNESSED),
           new Plant(
               "an earlier resume excuses a lost version",
               "test WitnessTest aLostVersionThatAddedNoCodeIsStillLost",

@@ -119,13 +119,13 @@ public final class HistoriesDrill {
     operator.kill();
     int fences = cluster.witness.fences();
     mishap.silenceTheLeader();
-    if (mishap.setback != FenceMishap.Setback.NONE) {
-      told.noteRestoreOfDisks();
-    }
+    noteSetback(mishap);
     for (int left = chance.between(1, 2); left > 0; left--) {
       awaitEnd(start(this::act));
     }
     mishap.end();
+    // Only now can the old leader's node tell of an unconfirmed change that is lost.
+    noteSetback(mishap);
     coverage.reachIf(
         cluster.witness.fences() > fences && mishap.setback != FenceMishap.Setback.NONE,
         Case.FENCE_AFTER_A_RESTORE_AMID_COMMANDS);
@@ -134,6 +134,12 @@ public final class HistoriesDrill {
             .anyMatch(
                 it -> it.drive().names().stream().anyMatch(name -> name.contains("set-aside"))),
         Case.UNWITNESSED_ENTRIES_LOST);
+  }
+
+  private void noteSetback(FenceMishap mishap) {
+    if (mishap.setback != FenceMishap.Setback.NONE) {
+      told.noteRestoreOfDisks();
+    }
   }
 
   private void goBack() {

@@ -79,6 +79,10 @@ final class FencePlants {
               "test RivalsTest theOriginalConfirmsNoCodeThatTheRestoreHasGiven",
               new Edit(CLAIMS, "!evictions.isEmpty() &&", "false &&")),
           new Plant(
+              "a resume evicts nobody, in storms of takeovers",
+              "test TakeoverStormTest noCodeIsShownWithTwoValues",
+              new Edit(CLAIMS, "!evictions.isEmpty() &&", "false &&")),
+          new Plant(
               "a copy's resume leaves its original's record alone",
               "test WitnessMemoryTest aCopyStopsItsRunningOriginalOnlyOnceItIsResumed",
               new Edit(

@@ -79,7 +79,8 @@ class UnwitnessedActsTest extends OperatedCluster {
 
   /** Leaves the value staged by a writer that has died, and returns that writer's withdrawal. */
   private CatalogRequest.Withdraw stageWithoutCommit(String value) {
-    cluster.network.setDetainer((request, isReply, _) -> !isReply && is(request, NodeRequest.Rebase.class));
+    cluster.network.setDetainer(
+        (request, isReply, _) -> !isReply && is(request, NodeRequest.Rebase.class));
     Scene.Client writer = scene.new Client();
     var _ = writer.start(it -> load(it, IDS, value));
     assertThat(scene.world.runUntil(() -> isOnAnyDisk(value), A_WHILE)).isTrue();
@@ -90,8 +91,7 @@ class UnwitnessedActsTest extends OperatedCluster {
   }
 
   private static boolean is(byte[] request, Class<?> kind) {
-    return request[0] == Envelope.SERVICE
-        && kind.isInstance(Envelope.decode(request).request());
+    return request[0] == Envelope.SERVICE && kind.isInstance(Envelope.decode(request).request());
   }
 
   @Test

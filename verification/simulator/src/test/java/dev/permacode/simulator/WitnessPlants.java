@@ -58,7 +58,8 @@ final class WitnessPlants {
           new Plant(
               "a catalog that is not vouched for lets a load be withdrawn",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotWithdrawn",
-              new Edit(LEADER, "witness.requireVouchedFor(request.writer().dictionary());", ""), SWEEPS_UNWITNESSED),
+              new Edit(LEADER, "witness.requireVouchedFor(request.writer().dictionary());", ""),
+              SWEEPS_UNWITNESSED),
           new Plant(
               "an earlier resume excuses a lost version",
               "test WitnessTest aLostVersionThatAddedNoCodeIsStillLost",

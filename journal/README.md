@@ -25,6 +25,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Lost history, eras and marks](history.md)
 - [The witness](witness.md)
 - [A fence in the witness](fence.md)
+- [Sick links and absent zones](zones.md)
 - ["Latest" after a restore](latest.md)
 - [Rules that a restore can't lose](lost-rules.md)
 - [What may be counted together, and marks that stay short](marks.md)

@@ -240,7 +240,7 @@ The models came first, then rule 3 on whole nodes under the old witness, and the
 | A log that makes way first fetches a copy of the other. | It is cut back to what the two share, which includes the position. | No copying is needed. If its snapshot is past the fork it loses all, and the old file is kept. That is safe (`SNAPSHOTS`), but calls for an operator if the other holder then dies. |
 | A voter that finds any fork fences. | It makes way only for a log that has gone on after a later fence. | Any other fork comes of restoring most voters, and an operator should choose. |
 | `resume` writes its own entry as the position. | The catalog commits the resume, and the leader then writes as usual. | Until then the record keeps its heads, which every leader judges. The first row's rule therefore does the work of `names_itself`. |
-| `create` writes the first owner file, and an eviction is a number. | Only a `resume` writes one. The taker writes a *claim* in its own record, reads the others, rewrites each that shares the dictionary with an eviction, and then confirms (`witness/Claims`). `Rivals` only judges what was read. | A dictionary from before the upgrade needs no file. Copies and moves of a whole cluster use the same steps. `owners.pml` has the numbers and the evictions but no claims, so those rest on `RivalsTest`, `WitnessMemoryTest` and `HistoriesDrill`. |
+| `create` writes the first owner file, and an eviction is a number. | Only a `resume` writes one. The taker writes a *claim* in its own record, reads the others, rewrites each that shares the dictionary with an eviction, and then confirms (`witness/Claims`). `Rivals` only judges what was read. | A dictionary from before the upgrade needs no file. Copies and moves of a whole cluster use the same steps. `owners.pml` has the numbers and the evictions but no claims, so those rest on `RivalsTest`, `WitnessMemoryTest` and `TakeoverStormTest`. |
 | The upgrade deletes the old label. | It writes a marker that stops 0.6.0, founds the record under the old label, deletes the old entries, and writes the record once more. | The catalog keeps its label. The entries play the part that `record.pml` gives the old label. |
 | A stopped catalog is witnessed like any other. | If everything is stopped and its log lacks the position, it writes nothing, and counts as witnessed. | New nodes must be able to join it before the `resume`. No fence can rest on it, and nodes delete nothing of a stopped dictionary unless it is dropped. |
 
@@ -263,5 +263,7 @@ A voter that can't reach the witness asks another to raise the term for it. Afte
 | The storms checked no barrier until the leader had written in its term. | Only a fence after a restore excuses one. |
 | A voter that had just been restored could pass for one that had run throughout, so a new leader stopped waiting for the nodes' evidence. | It must have heard that the cluster's start was over. |
 | A lone survivor refused a confirmed version that its catalog had yet to note. With the witness down, a new leader gave an emptied node no id. | Both work as in 0.6.0. |
+
+A tester (a model) then copied a folder's witness over an earlier copy. That left two heads, a reader took either, and a confirmed code was given again. Such a record is now refused.
 
 `Room.areVerified`, the wait of a full disk, has no planted bug. `ActsOnlyOnceWitnessed` takes the catalog as it is when a record is sent, so it can't see a position that is too early.

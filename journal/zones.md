@@ -1,0 +1,49 @@
+# Sick links and absent zones
+
+## The problem
+
+With three zones, 0.6.0 stalled for under 3 s when one was lost outright. A zone that was only sick cost far more, for as long as that lasted:
+
+| Failure | The median of small loads in 0.6.0 | Cause |
+|---|---|---|
+| The link between two zones is cut | 1.4 to 2.9 s in three placements of five, from 0.13 | A replica synced its one file only once every server's copies had arrived. Each load's writer found out afresh whom it could not reach. |
+| A zone loses a fifth of its packets | 0.8 s | Its nodes went on serving a third of the shards. |
+| A zone is 60 ms away | 0.30 s | The same |
+
+And a zone that was away for two minutes was rebuilt on the other two, however large it was, and then copied back.
+
+## Sick links
+
+| Option | Verdict |
+|---|---|
+| Nodes report whom they can't reach, and the leader strikes a cover of the cut links | Not built. It needs a new message and a choice among nodes, and says nothing of a client's links. |
+| The leader times its pulses, and strikes late nodes | Not built. A node that is busy with an hour's load answers late too, and the leader does not know a load's size when it opens. |
+| A replica syncs what it has after a short wait, and the rest in a second file | Not built. Every load would pay the wait, and threads would pile up behind the cut. |
+| **Each process remembers its own sick links** (`SickLinks`) | Chosen. No message changes. |
+
+A late or failed call only raises a suspicion. Probes, which a node answers on its network thread, then decide, so a busy disk is no sick link. They go on every 100 ms until 12 in a row are prompt, or nobody has asked for 10 s.
+So an hourly job never starts from an old verdict.
+
+- A writer starts with a strike against each node that is *silent*.
+- A load of up to 4,096 rows also strikes those that are *late*: two probes took over 20 ms more than twice the median call. A larger load keeps its servers, whose caches are warm.
+- A replica's first pass gives up its copies from a silent server, and syncs the rest. The server and the third holder are a majority, so nobody needs a strike. If they are not, the leader asks again, and the second pass waits as long as before.
+  That keeps a link that is only full from failing for ever.
+
+Each change's own gain, in `ZonesTest`, where the usual median is 76 ms of simulated time. With all three it stays under 1.5 times that.
+
+| Left out | Failure | Median |
+|---|---|---|
+| The first pass's giving up | A cut between two followers | 4.6 s |
+| The strike against a silent node | The writer can't reach one node | 1.0 s |
+| The strike against a late node | One node is 60 ms away | 0.26 s |
+
+## A zone that is away
+
+| Option | Verdict |
+|---|---|
+| Wait for as long as the rebuilding would take | Not built. It would also put off the repair of one dead machine by hours, and a small zone would still be copied twice for a ten-minute outage. |
+| Never rebuild a zone | A second failure would always stop loads until its rescue. |
+| **Wait 30 times `--repair-after` if every node of a rack is down** (`AbsentRacks`) | Chosen. Whole racks fail by power or network, and come back with their disks. |
+
+After that hour the rack is rebuilt only if the other disks would then be at most 80% full. A new leader has never heard the absent nodes' sizes, so it scales the bytes of the running nodes by the strings that each holds.
+Once it has begun it doesn't look again, since copies under way would otherwise call themselves off. A shard that loses its majority meanwhile is rescued after 10 s, as before. A change of leader starts the hour again.

@@ -20,6 +20,7 @@ import dev.permacode.bench.scenario.Idle;
 import dev.permacode.bench.scenario.InStore;
 import dev.permacode.bench.scenario.Inputs;
 import dev.permacode.bench.scenario.JoinedLoads;
+import dev.permacode.bench.scenario.LargeTable;
 import dev.permacode.bench.scenario.Memory;
 import dev.permacode.bench.scenario.MovingIn;
 import dev.permacode.bench.scenario.OnWorkers;
@@ -33,6 +34,7 @@ import dev.permacode.bench.scenario.SmallFiles;
 import dev.permacode.bench.scenario.SmallLoads;
 import dev.permacode.bench.scenario.Spark;
 import dev.permacode.bench.scenario.Streams;
+import dev.permacode.bench.scenario.Tables;
 import dev.permacode.bench.scenario.Timeline;
 import dev.permacode.bench.stream.Produce;
 import picocli.CommandLine;
@@ -66,6 +68,8 @@ import picocli.CommandLine.ScopeType;
       Idle.class,
       Counts.class,
       Columns.class,
+      Tables.class,
+      LargeTable.class,
       InStore.class,
       SmallFiles.class,
       OnWorkers.class,

@@ -47,6 +47,8 @@ class BenchTest {
   @ParameterizedTest
   @CsvSource({
     "columns --hours 1 --files 3, one pass median",
+    "tables --hours 1 --warm-up 0 --files 3, table median",
+    "large-table --table-files 60 --step-size 20k --files 3 --runs 1 --warm-up 0, nothing new median",
     "small-files --most 30 --runs 1, 30 files median",
     "workers --hours 1 --cores 99 --worker-memory 512m, one large median"
   })

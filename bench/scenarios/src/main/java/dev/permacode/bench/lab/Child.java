@@ -46,7 +46,7 @@ public final class Child {
   }
 
   /** The running commands and their own children. */
-  static Stream<ProcessHandle> running() {
+  public static Stream<ProcessHandle> running() {
     return RUNNING.stream()
         .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process.toHandle())));
   }

@@ -383,11 +383,15 @@ public final class Lab implements Closeable {
 
   /** Checks a load's report and every row of its output, and then deletes the output. */
   public void check(Input input, JsonNode reported) throws IOException {
+    check(input, Input.CODE_COLUMN, reported);
+  }
+
+  public void check(Input input, String column, JsonNode reported) throws IOException {
     long size = reported.required("size").asLong();
     expect("row count", input.rows().count(), reported.required("rows").asLong());
     expect("count of new strings", size - ledger.size(), reported.required("new").asLong());
     Ledger.Version version = ledger.nextVersion(input.rows().idLimit(), size);
-    Outputs.codesInOrder(outputOf(input), version::record);
+    Outputs.codesInOrder(outputOf(input), column, version::record);
     accept(reported.required("version").asLong(), version);
     FileUtils.deleteDirectory(outputOf(input).folder().toFile());
   }

@@ -24,6 +24,7 @@ public final class Meter {
   private final Map<ProcessHandle, Double> nodeCoreSeconds = new HashMap<>();
   private final long readBefore;
   private final long writtenBefore;
+  private long commandPeakBytes;
   private long writerPeakBytes;
   private long nodesPeakBytes;
   private volatile boolean finished;
@@ -104,6 +105,7 @@ public final class Meter {
         .with("writer_core_s", writerCore)
         .with("nodes_core_s", nodesCore)
         .with("settle_s", settling)
+        .with("command_peak_gb", commandPeakBytes / 1e9)
         .with("writer_peak_gb", writerPeakBytes / 1e9)
         .with("nodes_peak_gb", nodesPeakBytes / 1e9)
         .with("nodes_read_gb", Math.max(0, diskBytes("read_bytes") - readBefore) / 1e9)
@@ -142,9 +144,9 @@ public final class Meter {
    * Notes peak memory, and returns the nodes' processor time. A dead node keeps its last figure.
    */
   private synchronized double sample() {
-    writerPeakBytes =
-        Math.max(
-            writerPeakBytes, total(Child.running(), "VmHWM") + total(workers.stream(), "VmRSS"));
+    long commands = total(Child.running(), "VmHWM");
+    commandPeakBytes = Math.max(commandPeakBytes, commands);
+    writerPeakBytes = Math.max(writerPeakBytes, commands + total(workers.stream(), "VmRSS"));
     nodesPeakBytes = Math.max(nodesPeakBytes, total(nodes.stream(), "RssAnon"));
     nodes.forEach(node -> nodeCoreSeconds.merge(node, Proc.coreSeconds(node), Math::max));
     return nodeCoreSeconds.values().stream().mapToDouble(Double::doubleValue).sum();

@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The bench-spark module's application, in Spark's local mode on all cores. */
 public final class SparkApplication implements Closeable {
-  private static final Path CHECKOUT = Path.of(System.getProperty("bench.checkout", "."));
+  public static final Path CHECKOUT = Path.of(System.getProperty("bench.checkout", "."));
 
   /** For both ways of loading. The first three make each input file one partition. */
   private static final List<String> SETTINGS =
@@ -42,7 +42,8 @@ public final class SparkApplication implements Closeable {
   private final BufferedReader answers;
 
   /** {@code submitArguments} are for spark-submit, and override the settings here. */
-  public SparkApplication(Lab lab, String spark, String scala, List<String> submitArguments)
+  public SparkApplication(
+      Lab lab, String spark, String scala, Path javaHome, List<String> submitArguments)
       throws IOException {
     this.lab = lab;
     this.folder = lab.subfolder("spark");
@@ -61,11 +62,10 @@ public final class SparkApplication implements Closeable {
     command.addAll(List.of("--jars", CHECKOUT + "/connectors/spark/target/permacode-spark-*.jar"));
     command.addAll(List.of("--class", "dev.permacode.bench.spark.Application"));
     command.add(CHECKOUT.resolve("bench/spark/target/bench-spark.jar").toString());
-    process =
-        new ProcessBuilder(command)
-            .directory(folder.toFile())
-            .redirectError(file("log").toFile())
-            .start();
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(folder.toFile()).redirectError(file("log").toFile());
+    builder.environment().put("JAVA_HOME", javaHome.toString());
+    process = builder.start();
     commands = process.outputWriter();
     answers = process.inputReader();
   }

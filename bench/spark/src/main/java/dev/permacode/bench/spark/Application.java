@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -66,7 +67,8 @@ public final class Application {
         plain.load(read(words[1]), codes -> write(codes, words[2]));
         answer.put("size", plain.size());
       }
-      case "load" -> load(words[1], words[2]);
+      case "load" -> load(read(words[1]), codes -> write(codes, words[2]));
+      case "table" -> load(hourOf(words[1], words[2]), rows -> writeTable(rows, words[3]));
       case "encode" -> write(users.latest().encode(read(words[1]), ID), words[2]);
       case "query" -> query(words[1], words[2], words[3]);
       case "settle" -> System.gc();
@@ -126,11 +128,25 @@ public final class Application {
     frame.select(col(PLACE), col(CODE).as("code")).write().parquet(output);
   }
 
-  private void load(String input, String output) {
+  private Dataset<Row> hourOf(String table, String hour) {
+    return spark
+        .table(table)
+        .where(col("hour").equalTo(Integer.parseInt(hour)))
+        .select(col(ID), col("part").multiply(1L << 32).plus(col("_pos")).as(PLACE));
+  }
+
+  /** In the source's codec, which the command keeps too. Iceberg's own is slower. */
+  private static void writeTable(Dataset<Row> rows, String table) {
+    rows.writeTo(table)
+        .tableProperty("write.parquet.compression-codec", "snappy")
+        .createOrReplace();
+  }
+
+  private void load(Dataset<Row> input, Consumer<Dataset<Row>> writer) {
     long start = System.nanoTime();
-    LoadedFrame loaded = users.load(read(input), ID);
+    LoadedFrame loaded = users.load(input, ID);
     long committed = System.nanoTime();
-    write(loaded.frame(), output);
+    writer.accept(loaded.frame());
     loaded.unpersist();
     answer.put("version", loaded.result().version());
     answer.put("size", loaded.result().size());

@@ -42,6 +42,7 @@ final class TestLake implements AutoCloseable {
           NestedField.optional(3, "campaign", Types.StringType.get()),
           NestedField.optional(4, "ts", Types.TimestampType.withZone()));
 
+  @SuppressWarnings("TimeInStaticInitializer") // A test that passes midnight keeps its days.
   private static final LocalDate TODAY = LocalDate.now(ZoneOffset.UTC);
 
   final JdbcCatalog catalog = new JdbcCatalog(LocationFileIO::new, null, true);

@@ -1,21 +1,18 @@
 """Has other engines read what the commands make of Spark's tables. See README.md."""
 
 import argparse
-import json
-import subprocess
 import tempfile
 from pathlib import Path
 
 import awkward
 from awkward import JOBS
 from churn import Churn
-from judge import check_coded, check_counts
+from judge import check_coded, check_counts, check_in
 from lake import Lake
+from readers import Pyiceberg, Reader, Spark, Trino
 
-HERE = Path(__file__).resolve().parent
 
-
-def code_all(lake: Lake) -> None:
+def code_all(lake: Lake, others: list[Reader]) -> None:
     for job in JOBS:
         drop = ["--drop-values"] * job.drops_values
         lake.run(
@@ -29,8 +26,10 @@ def code_all(lake: Lake) -> None:
             *drop,
         )
         lake.run("export", job.dictionary, "--out", f"@labels_{job.dictionary}")
-        check_coded(lake, job, f"labels_{job.dictionary}", {})
-        print("Spark reads", job.target, "rightly.", flush=True)
+        labels = f"labels_{job.dictionary}"
+        check_coded(lake, job, labels, {})
+        right = [it for it in others if check_in(it, lake, job, labels, {})]
+        print(f"{job.target} is read rightly by Spark", *right, sep=", ", flush=True)
 
 
 def count_all(lake: Lake) -> None:
@@ -48,33 +47,15 @@ def count_all(lake: Lake) -> None:
         print("The counts of", source, "are right.", flush=True)
 
 
-def write_sums(lake: Lake) -> Path:
-    """What the other engines must find: by table, its source, and the sums of some columns."""
-    columns = {job.target: (job.source, ["id", job.code]) for job in JOBS}
-    columns["labels_uid"] = ("plain1", ["code"])
-    columns["evolved_users"] = ("evolved", ["late"])
-    sums = {
-        table: {
-            "source": source,
-            "columns": names,
-            "sums": lake.rows(
-                f"select count(*), {', '.join(f'sum({it})' for it in names)} from {table}"
-            )[0],
-        }
-        for table, (source, names) in columns.items()
-    }
-    file = lake.folder / "sums.json"
-    file.write_text(json.dumps(sums))
-    return file
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
         "jars", nargs="+", type=Path, help="Iceberg's runtime for Spark, and SQLite's driver"
     )
-    parser.add_argument("--port", type=int, default=17500, help="the first of the cluster's 20")
-    parser.add_argument("--pyiceberg", metavar="PYTHON", help="one that has pyiceberg")
+    parser.add_argument("--port", type=int, default=17500, help="the first of 21")
+    parser.add_argument("--pyiceberg", type=Path, required=True, help="a Python that has it")
+    parser.add_argument("--java", type=Path, required=True, help="of release 25, for Trino")
+    parser.add_argument("--trino", required=True, help="its class path")
     parser.add_argument("--only", choices=["awkward", "churn"])
     parser.add_argument("--rounds", type=int, default=16)
     parser.add_argument("--seed", type=int, default=0)
@@ -82,22 +63,21 @@ def main() -> None:
     lake = Lake(Path(tempfile.mkdtemp(prefix="tables-")), options.jars, options.port)
     print("The tables are in", lake.folder, flush=True)
     try:
+        # They end with their input, when this process does.
+        others: list[Reader] = [
+            Pyiceberg(lake, options.pyiceberg),
+            Trino(lake, options.java, options.trino, options.port + 20),
+        ]
         if options.only != "churn":
             for dictionary in sorted({job.dictionary for job in JOBS}):
                 lake.run("create", dictionary, "--as", "bytes", "--replicas", 1)
             awkward.create_all(lake)
             for change in [lambda _: None, awkward.change_all]:
                 change(lake)
-                code_all(lake)
+                code_all(lake, others)
                 count_all(lake)
-            sums = write_sums(lake)
-            if options.pyiceberg:
-                subprocess.run(
-                    [options.pyiceberg, HERE / "read_with_pyiceberg.py", lake.address, sums],
-                    check=True,
-                )
         if options.only != "awkward":
-            Churn(lake, options.seed).play(options.rounds)
+            Churn(lake, [Spark(lake), *others], options.seed).play(options.rounds)
     finally:
         lake.stop_cluster()
 

@@ -1,20 +1,33 @@
 """Runs are killed and race each other, while the source and the dictionary change."""
 
 import random
+from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from subprocess import Popen
 from threading import Timer
 
 from awkward import MERGE_ON_READ, Job, create
-from judge import check_coded, check_counts, expect
+from judge import (
+    check_bitmaps_in,
+    check_coded,
+    check_counts,
+    check_in,
+    check_is_its_snapshot,
+    expect,
+)
 from lake import REFUSED_OR_UNSETTLED, Lake
+from readers import Reader
 
 JOB = Job("busy", "uid")
 LONGEST_RUN_SECONDS = 8
 
 
 class Churn:
-    def __init__(self, lake: Lake, seed: int) -> None:
+    def __init__(self, lake: Lake, readers: list[Reader], seed: int) -> None:
         self.lake = lake
+        self.readers = readers
+        self.reads: Counter[str] = Counter()
         self.random = random.Random(seed)
         self.next_id = 3000
         self.dictionary = "busy"
@@ -125,7 +138,10 @@ class Churn:
             change = changes[number % len(changes)]
             for victim in self.random.sample(runs, 2):
                 Timer(self.random.uniform(1, LONGEST_RUN_SECONDS), victim.kill).start()
-            change()
+            with ThreadPoolExecutor() as threads:
+                reading = threads.submit(self.read_beside, runs)
+                change()
+                reading.result()
             endings = [(run.communicate()[1].strip(), run.returncode) for run in runs]
             for errors, status in endings:
                 expect(
@@ -133,19 +149,21 @@ class Churn:
                     True,
                     errors,
                 )
-            self.check_is_some_snapshot()
+            self.read_once("after")
             self.settle()
             print(
                 f"Round {number}, {change.__name__}: right, after {[it[1] for it in endings]}",
                 flush=True,
             )
+        print("Reads that were right:", dict(self.reads), flush=True)
 
-    def check_is_some_snapshot(self) -> None:
-        """However the runs ended, readers see whole rows, each once."""
-        ids = self.lake.rows(
-            f"select count(*), count(distinct id), count(uid) = count(uid_code) from {JOB.target}"
-        )[0]
-        expect((ids[0], ids[2]), (ids[1], True), "the rows after a kill")
+    def read_beside(self, runs: "list[Popen[str]]") -> None:
+        while any(run.poll() is None for run in runs):
+            self.read_once("beside")
+
+    def read_once(self, when: str) -> None:
+        for reader in self.readers:
+            self.reads[f"{reader} {when} runs"] += check_is_its_snapshot(reader, self.lake, JOB)
 
     def settle(self) -> None:
         lake = self.lake
@@ -155,6 +173,9 @@ class Churn:
         check_counts(
             lake, "busy_users", "busy", "uid", {"ts_day": "to_date(ts)", "campaign": "campaign"}
         )
+        for reader in self.readers:
+            expect(check_in(reader, lake, JOB, "busy_labels", self.erased), True, str(reader))
+            check_bitmaps_in(reader, "busy_users", "campaign", "busy", "uid")
         wanted = lake.rows(
             f"select id, value from {JOB.target} left join busy_labels on uid_code = code"
         )

@@ -1,7 +1,12 @@
-"""Spark holds each target against the same queries on its source's strings."""
+"""Holds each target against the same queries on its source's strings."""
+
+from base64 import b64decode
+from collections import defaultdict
 
 from awkward import Job
 from lake import Lake
+from pyroaring import BitMap64
+from readers import Reader, UnreadableError, in_order
 
 
 def expect(found: object, wanted: object, what: str) -> None:
@@ -91,3 +96,71 @@ def check_counts(
                 count,
                 f"{bitmaps} where {where}",
             )
+
+
+def check_in(reader: Reader, lake: Lake, job: Job, labels: str, erased: dict[str, int]) -> bool:
+    """One engine against itself. It returns False if that can't read the source."""
+    what = f"{job.target} in {reader}"
+    others = [it for it in lake.spark.table(job.target).columns if it != job.code]
+    if job.drops_values:
+        others = [it for it in others if it != job.column.partition(".")[0]]
+    try:
+        rows = reader.rows(job.source, others)
+        values = reader.rows(job.source, ["id", job.column])
+    except UnreadableError as failure:
+        print(f"{reader} can't read {job.source}: {str(failure)[:200]}", flush=True)
+        return False
+    expect(repr(reader.rows(job.target, others)), repr(rows), what)
+
+    codes = dict(reader.rows(labels, ["value", "code"])) | erased
+    wanted = in_order((id, None if value is None else codes[str(value)]) for id, value in values)
+    expect(reader.rows(job.target, ["id", job.code]), wanted, f"the codes of {what}")
+    # A filter passes over files and row groups by their statistics.
+    for code in {choose(it for _, it in wanted if it is not None) for choose in [min, max]}:
+        expect(
+            reader.rows(job.target, ["id", job.code], f"{job.code} = {code}"),
+            [row for row in wanted if row[1] == code],
+            f"a filter on {what}",
+        )
+    expect(
+        reader.distinct(job.target, job.code, "ts"),
+        reader.distinct(job.source, job.column, "ts"),
+        f"the distinct counts of {what}",
+    )
+    return True
+
+
+def check_bitmaps_in(reader: Reader, bitmaps: str, by: str, source: str, column: str) -> None:
+    sets: dict[object, BitMap64] = defaultdict(BitMap64)
+    for group, cell in reader.rows(bitmaps, [by, "bitmap"]):
+        sets[group] |= BitMap64.deserialize(
+            b64decode(cell) if isinstance(cell, str) else bytes(cell)
+        )
+    expect(
+        in_order((group, len(members)) for group, members in sets.items()),
+        reader.distinct(source, column, by),
+        f"{bitmaps} in {reader}",
+    )
+
+
+def check_is_its_snapshot(reader: Reader, lake: Lake, job: Job) -> bool:
+    """Whatever runs meanwhile, the target has the rows of the source's snapshot that it names.
+
+    It returns False if that can't be told, since the target moved on or the snapshot expired.
+    """
+    named = lake.source_snapshot_of(job.target)
+    found = reader.rows(job.target, ["id", job.column, job.code])
+    if named != lake.source_snapshot_of(job.target):
+        return False
+    what = f"{job.target} in {reader}, against snapshot {named}"
+    pairs = {row[1:] for row in found}
+    sizes = [len({pair[0] for pair in pairs}), len({pair[1] for pair in pairs})]
+    expect(sizes, [len(pairs)] * 2, f"the values and the codes of {what}")
+    try:
+        wanted = reader.rows(job.source, ["id", job.column], snapshot=named)
+    except UnreadableError:
+        if named in lake.snapshots_of(job.source):
+            raise
+        return False
+    expect(in_order(row[:2] for row in found), wanted, what)
+    return True

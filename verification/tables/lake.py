@@ -2,7 +2,9 @@
 
 import json
 import os
+import sqlite3
 import subprocess
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -12,24 +14,22 @@ CHECKOUT = Path(__file__).resolve().parents[2]
 PERMACODE = str(CHECKOUT / "bin/permacode")
 REFUSED_OR_UNSETTLED = (1, 3)
 QUICK_START = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=300m"
+SOURCE_SNAPSHOT = "permacode.source-snapshot"
 EXTENSIONS = "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"
 
 
 class Lake:
     """Spark writes the sources and judges the targets. Permacode's commands run as processes."""
 
-    def __init__(
-        self, folder: Path, jars: list[Path], port: int, at_full_speed: bool = False
-    ) -> None:
+    def __init__(self, folder: Path, jars: list[Path], port: int) -> None:
         self.folder = folder
         self.port = port
-        self.node_memory = "4g" if at_full_speed else "512m"
         self.address = f"{folder}/catalog.db"
         catalog: dict[str, Any] = {
             "spark.sql.catalog.lake": "org.apache.iceberg.spark.SparkCatalog",
             "spark.sql.catalog.lake.type": "jdbc",
             "spark.sql.catalog.lake.uri": f"jdbc:sqlite:{self.address}?busy_timeout=60000",
-            "spark.sql.catalog.lake.warehouse": f"{folder}/tables",
+            "spark.sql.catalog.lake.warehouse": f"file://{folder}/tables",
             "spark.sql.catalog.lake.cache-enabled": "false",
         }
         settings = folder / "catalogs.properties"
@@ -39,7 +39,7 @@ class Lake:
         self.spark = SparkSession.builder.config(
             map=catalog
             | {
-                "spark.master": "local[*]" if at_full_speed else "local[2]",
+                "spark.master": "local[2]",
                 "spark.driver.bindAddress": "127.0.0.1",
                 "spark.driver.host": "127.0.0.1",
                 "spark.ui.enabled": "false",
@@ -50,9 +50,7 @@ class Lake:
                 "spark.sql.adaptive.enabled": "false",
                 "spark.sql.session.timeZone": "UTC",
                 "spark.driver.extraClassPath": ":".join(map(str, jars)),
-                "spark.driver.extraJavaOptions": "" if at_full_speed else QUICK_START,
-                "spark.driver.memory": "4g" if at_full_speed else "1g",
-                "spark.permacode.cluster": self.environment["PERMACODE_CLUSTER"],
+                "spark.driver.extraJavaOptions": QUICK_START,
                 "spark.sql.extensions": EXTENSIONS,
             }
         ).getOrCreate()
@@ -72,7 +70,7 @@ class Lake:
             "--base-port",
             self.port,
             "--node-memory",
-            self.node_memory,
+            "512m",
         )
         self.environment["PERMACODE_CLUSTER"] = (cluster / "address").read_text().strip()
 
@@ -89,6 +87,24 @@ class Lake:
     def rows(self, query: str) -> list[tuple[Any, ...]]:
         """In a fixed order."""
         return sorted((tuple(row) for row in self.sql(query).collect()), key=repr)
+
+    def metadata_of(self, table: str) -> Any:
+        with closing(sqlite3.connect(self.address, timeout=60)) as catalog:
+            query = "select metadata_location from iceberg_tables where table_name = ?"
+            [(path,)] = catalog.execute(query, [table])
+        return json.loads(Path(path.removeprefix("file:")).read_text())
+
+    def snapshots_of(self, table: str) -> set[int]:
+        return {it["snapshot-id"] for it in self.metadata_of(table)["snapshots"]}
+
+    def source_snapshot_of(self, target: str) -> int:
+        """What the last commit of ours to its main branch says that it was made from."""
+        metadata = self.metadata_of(target)
+        by_id = {it["snapshot-id"]: it for it in metadata["snapshots"]}
+        snapshot = by_id[metadata["current-snapshot-id"]]
+        while SOURCE_SNAPSHOT not in snapshot["summary"]:
+            snapshot = by_id[snapshot["parent-snapshot-id"]]
+        return int(snapshot["summary"][SOURCE_SNAPSHOT])
 
     def start(self, *words: object) -> "subprocess.Popen[str]":
         """A word that starts with @ is a table."""

@@ -129,7 +129,7 @@ final class CheckedCalls {
   void erase(int count) {
     Snapshot latest = dictionary.latest();
     long[] ids = LongStream.of(draw(count)).map(id -> id + 1).toArray();
-    var _ = latest.erase(latest.find(past.spell(ids)));
+    var _ = latest.erase(latest.encode(past.spell(ids)));
   }
 
   private static void require(boolean right, String what) {

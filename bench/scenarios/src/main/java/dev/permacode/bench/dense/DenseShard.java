@@ -59,6 +59,9 @@ public final class DenseShard implements Callable<Integer> {
   /** A shard's share of a disk of 300,000 reads and 3 GB a second, on six machines. */
   private static final DiskCap.Rates DISK = new DiskCap.Rates(7000, 70_000_000);
 
+  /** Its share of 12 cores. */
+  private static final double CORES = 12 / 43.0;
+
   /** What this benchmark's floor charges for a direct read of one page. */
   private static final double CORE_SECONDS_PER_READ = 14e-6;
 
@@ -86,7 +89,7 @@ public final class DenseShard implements Callable<Integer> {
   @Option(names = "--rows", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
   private Set<Row> rows = EnumSet.allOf(Row.class);
 
-  @Option(names = "--capped", description = "Give the node a shard's share of the disk.")
+  @Option(names = "--capped", description = "Give the node a shard's share of the disk and, in hours, of the cores.")
   private boolean capped;
 
   @Mixin private RigOptions options = new RigOptions();
@@ -149,11 +152,13 @@ public final class DenseShard implements Callable<Integer> {
 
   private Figures hour(Rig rig, int returning) throws IOException {
     Supplier<LoadResult> load = rig.calls().hour(scaled(NEW), returning);
+    rig.nodes.capCores(CORES);
     Figures used =
         rig.measure(
             () -> {
               var _ = load.get();
             });
+    rig.nodes.capCores(0);
     return withDiskSeconds(used);
   }
 

@@ -28,6 +28,9 @@ import org.apache.commons.io.FileUtils;
 final class Nodes {
   static final int ZONES = 3;
 
+  /** The kernel's usual one, for limits on processor time. */
+  private static final int PERIOD_MICROS = 100_000;
+
   private static final double QUIET_CORE_SECONDS = 0.1;
   private static final double QUIET_BYTES = 64 << 10;
 
@@ -60,6 +63,7 @@ final class Nodes {
   private final int count;
   private final int firstPort;
   private final List<DiskCap> caps = new ArrayList<>();
+  private final List<ControlGroup> processors = new ArrayList<>();
   private final Map<Integer, Process> running = new ConcurrentSkipListMap<>();
 
   private DiskCap.Rates capped = DiskCap.Rates.UNLIMITED;
@@ -75,6 +79,7 @@ final class Nodes {
     this.firstPort = firstPort;
     for (int node = 0; mayCap && node < count; node++) {
       caps.add(new DiskCap(folder, node));
+      processors.add(new ControlGroup("cpu", node));
     }
   }
 
@@ -100,8 +105,11 @@ final class Nodes {
   void launch(String memory, long cacheMib) throws IOException {
     for (int node = 0; node < count; node++) {
       if (!running.containsKey(node)) {
-        List<String> command =
-            new ArrayList<>(caps.isEmpty() ? List.of() : caps.get(node).prefix());
+        List<String> command = new ArrayList<>();
+        if (!caps.isEmpty()) {
+          command.addAll(caps.get(node).prefix());
+          command.addAll(processors.get(node).prefix());
+        }
         command.addAll(
             List.of(
                 launcher.toString(),
@@ -227,6 +235,13 @@ final class Nodes {
     capped = rates;
     for (DiskCap cap : caps) {
       cap.set(rates);
+    }
+  }
+
+  /** Gives each node so much processor time for each second. With 0 it has no limit. */
+  void capCores(double cores) throws IOException {
+    for (ControlGroup group : processors) {
+      group.set("cpu.cfs_quota_us", "" + (cores == 0 ? -1 : Math.round(cores * PERIOD_MICROS)));
     }
   }
 

@@ -5,12 +5,14 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.records.ReadPrice;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.CachedFile;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -35,7 +37,7 @@ final class ReadBenchmark {
     }
     Cache cache = new Cache(scheduler, disk, Long.parseLong(args[2]) << 20);
     // No gap is read across, so each page costs a read.
-    cache.setTriedBytesPerRead(PAGE_BYTES);
+    cache.setTriedPrice(Optional.of(new ReadPrice(PAGE_BYTES, 0)));
     CachedFile file = cache.open(FILE);
     for (int round = 0; round < ROUNDS; round++) {
       long firstSeed = (long) round * SEARCHES_PER_ROUND;

@@ -89,7 +89,9 @@ public final class DenseShard implements Callable<Integer> {
   @Option(names = "--rows", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
   private Set<Row> rows = EnumSet.allOf(Row.class);
 
-  @Option(names = "--capped", description = "Give the node a shard's share of the disk and, in hours, of the cores.")
+  @Option(
+      names = "--capped",
+      description = "Give the node a shard's share of the disk and, in hours, of the cores.")
   private boolean capped;
 
   @Mixin private RigOptions options = new RigOptions();

@@ -6,7 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Limits one node's reads. Writes are not capped: an hour has few, and their count doesn't shrink with it.
+ * Limits one node's reads. Writes are not capped: an hour has few, and their count doesn't shrink
+ * with it.
  */
 final class DiskCap {
   /** What a disk ends in a second. */

@@ -6,6 +6,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.CheckTimes;
 import dev.permacode.records.CheckTimes.Checked;
 import dev.permacode.records.CheckTimes.Indexed;
+import dev.permacode.records.ReadPrice;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.RecordFile;
 import dev.permacode.storage.StoredFile;
@@ -32,15 +33,16 @@ final class CheckLog {
   private final Map<String, Indexed> indexed = new TreeMap<>();
   private long whole;
 
-  /** See {@link CheckTimes#bytesPerRead}. A load that comes just after a start needs it. */
-  volatile int bytesPerRead;
+  /** See {@link CheckTimes#readPrice}. A load that comes just after a start needs it. */
+  volatile Optional<ReadPrice> readPrice;
 
   CheckLog(Scheduler scheduler, Disk disk, Duration period) {
     this.scheduler = scheduler;
     this.period = period;
     this.file = new RecordFile<>(scheduler, disk, "checks", CheckTimes.class);
-    CheckTimes saved = readIfPossible(file).orElse(new CheckTimes(NEVER, List.of(), List.of(), 0));
-    this.bytesPerRead = saved.bytesPerRead();
+    CheckTimes saved =
+        readIfPossible(file).orElse(new CheckTimes(NEVER, List.of(), List.of(), Optional.empty()));
+    this.readPrice = saved.readPrice();
     this.whole = saved.whole();
     saved.indexed().forEach(each -> indexed.put(each.name(), each));
     saved.files().forEach(each -> checked.put(each.name(), each.at()));
@@ -125,6 +127,6 @@ final class CheckLog {
         whole,
         times.entrySet().stream().map(e -> new Checked(e.getKey(), e.getValue())).toList(),
         List.copyOf(indexed.values()),
-        bytesPerRead);
+        readPrice);
   }
 }

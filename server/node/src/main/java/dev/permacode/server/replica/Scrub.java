@@ -85,7 +85,7 @@ final class Scrub {
             .toList(),
         item -> item.check().apply(Scrub::atFullSpeed).ifPresent(this::report));
     due.forEach(log::noteIndexes);
-    log.bytesPerRead = machine.cache().triedBytesPerRead();
+    log.readPrice = machine.cache().triedPrice();
     log.save(
         holdings()
             .flatMap(each -> each.files().stream())

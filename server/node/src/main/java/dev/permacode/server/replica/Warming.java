@@ -5,6 +5,7 @@ import dev.permacode.storage.CachePlan;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.cache.Cache;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
@@ -97,7 +98,7 @@ final class Warming {
     plan.keep(mayGoOn);
     plan.buildFilters(machine.scheduler(), Math.ceilDiv(machine.workers(), 2), pace);
     if (!plan.hasSlices()) {
-      cache.setTriedBytesPerRead(0);
+      cache.setTriedPrice(Optional.empty());
       nextTrial = new Deadline(machine.scheduler(), Duration.ZERO);
     } else if (nextTrial.passed()) {
       boolean succeeded = plan.tryDisk(mayGoOn);

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.records.ReadPrice;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.SegmentWriter;
@@ -21,6 +22,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,9 +64,9 @@ class CheckLogTest {
 
   @Test
   void whatTheDiskChargesOutlastsARestart() {
-    log.bytesPerRead = 10_000;
+    log.readPrice = Optional.of(new ReadPrice(10_000, 6000));
     restart();
-    assertThat(log.bytesPerRead).isEqualTo(10_000);
+    assertThat(log.readPrice).contains(new ReadPrice(10_000, 6000));
   }
 
   @Test

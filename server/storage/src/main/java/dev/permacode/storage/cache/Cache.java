@@ -5,13 +5,14 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Memory;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.ReadPrice;
 import dev.permacode.storage.cache.DiskQueue.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -48,9 +49,6 @@ public final class Cache {
   private final int searches;
   private final DiskQueue queue;
   private final AtomicLong files = new AtomicLong();
-
-  /** What the last {@link #tryDisk} found, or 0. */
-  private volatile int triedBytesPerRead;
 
   /** The reads are those of the disk. They and the hits count from when the node started. */
   public record Usage(
@@ -144,7 +142,7 @@ public final class Cache {
       return;
     }
     List<PageRead> reads =
-        plan.reads(bytesPerRead(), Math.min(mostPagesInARead(), batchPages() / 2));
+        plan.reads(queue.price(), Math.min(mostPagesInARead(), batchPages() / 2));
     // More would push each other out before they were used.
     int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
     if (!forLookups || plan.count() <= room) {
@@ -287,7 +285,7 @@ public final class Cache {
               plan.add(file, key);
             }
           });
-      read(plan.reads(bytesPerRead(), mostPagesInARead()), tier, Priority.UPKEEP);
+      read(plan.reads(queue.price(), mostPagesInARead()), tier, Priority.UPKEEP);
     }
   }
 
@@ -307,30 +305,24 @@ public final class Cache {
     return queue.observing(listener, work);
   }
 
-  /** How many bytes take the disk as long as one read does. */
-  private int bytesPerRead() {
-    int tried = triedBytesPerRead;
-    return tried > 0 ? tried : queue.bytesPerOperation();
-  }
-
   /**
    * Measures what the disk charges, by reading within these ranges for some seconds. If that
    * succeeds, reads are planned by the outcome from then on, and it returns true.
    */
   public boolean tryDisk(Ranges ranges, BooleanSupplier mayGoOn) {
-    OptionalInt found = new DiskTrial(scheduler, disk, queue, ranges, mayGoOn).bytesPerOperation();
-    found.ifPresent(this::setTriedBytesPerRead);
+    Optional<ReadPrice> found = new DiskTrial(scheduler, disk, queue, ranges, mayGoOn).price();
+    setTriedPrice(found.or(this::triedPrice));
     return found.isPresent();
   }
 
-  /** 0 until a {@link #tryDisk} has succeeded. */
-  public int triedBytesPerRead() {
-    return triedBytesPerRead;
+  /** Empty until a {@link #tryDisk} has succeeded. */
+  public Optional<ReadPrice> triedPrice() {
+    return queue.triedPrice;
   }
 
   /** For what an earlier process found. */
-  public void setTriedBytesPerRead(int bytes) {
-    triedBytesPerRead = bytes;
+  public void setTriedPrice(Optional<ReadPrice> price) {
+    queue.triedPrice = price;
   }
 
   /** Gives one read of the disk its turn. It need not be of a cached file. */

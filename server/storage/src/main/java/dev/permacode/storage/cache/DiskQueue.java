@@ -2,6 +2,7 @@ package dev.permacode.storage.cache;
 
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.ReadPrice;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -45,6 +47,9 @@ final class DiskQueue {
   /** A priority is passed over at most so often for each turn that it takes, so nothing starves. */
   private static final int MOST_PASSED_OVER = 128;
 
+  /** A turn is as long as so many reads, so a lower priority is sure of a twentieth of the disk. */
+  private static final int READS_PER_TURN = 6;
+
   /** While higher work is at the disk, a write is followed by so many times as long a rest. */
   private static final int REST = 7;
 
@@ -54,11 +59,6 @@ final class DiskQueue {
   record Operation(int places, int bytesRead, Runnable work) {
     Operation(int bytesRead, Runnable work) {
       this(1, bytesRead, work);
-    }
-
-    /** A check's read of a megabyte would otherwise take a sixth of the disk from a load. */
-    int turns() {
-      return Math.max(1, Math.ceilDiv(bytesRead, ReadPlan.MAX_BYTES));
     }
   }
 
@@ -124,6 +124,10 @@ final class DiskQueue {
   private final ReadLength length = new ReadLength();
   private final Map<Object, Runnable> listenersByThread = new ConcurrentHashMap<>();
   private final Set<Wait> waits = new LinkedHashSet<>();
+
+  /** What the last {@link DiskTrial} found. */
+  volatile Optional<ReadPrice> triedPrice = Optional.empty();
+
   private int depth;
   private long started;
 
@@ -291,7 +295,7 @@ final class DiskQueue {
     int places = job.operation.places;
     lanes.values().forEach(lane -> lane.passedOver += lane.batches.isEmpty() ? 0 : places);
     job.lane.passedOver = 0;
-    job.lane.turnsLastTaken = job.operation.turns();
+    job.lane.turnsLastTaken = turnsOf(job.operation);
     lastFreedNanos = running == 0 ? scheduler.nanoTime() : lastFreedNanos;
     job.lane.running += places;
     running += places;
@@ -300,6 +304,12 @@ final class DiskQueue {
     job.caller.unstarted--;
     job.caller.atDisk.add(job);
     waits.add(job.caller);
+  }
+
+  /** A check's read of a megabyte would otherwise take a sixth of the disk from a load. */
+  private int turnsOf(Operation operation) {
+    int bytesPerTurn = Math.min(ReadPlan.MAX_BYTES, READS_PER_TURN * price().bytesPerRead());
+    return Math.max(1, Math.ceilDiv(operation.bytesRead, bytesPerTurn));
   }
 
   /** Every read comes here under the one lock, so this goes through the waits and not the jobs. */
@@ -336,9 +346,8 @@ final class DiskQueue {
     lastFreedNanos = now;
   }
 
-  /** See {@link DiskRates#bytesPerOperation}. */
-  synchronized int bytesPerOperation() {
-    return rates.bytesPerOperation();
+  synchronized ReadPrice price() {
+    return triedPrice.orElseGet(() -> ReadPrice.ofSeparateLimits(rates.bytesPerOperation()));
   }
 
   /** No more than the disk ends in a moment, so that a group holds nothing up. */

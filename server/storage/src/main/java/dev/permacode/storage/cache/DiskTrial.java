@@ -5,19 +5,19 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import dev.permacode.core.Digests;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.ReadPrice;
 import dev.permacode.storage.cache.DiskQueue.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalDouble;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /**
- * Measures a disk's two limits, with a few seconds of the shortest reads and then of the longest.
- * {@link DiskRates} can't learn them well from a dense node's loads, whose reads are all about as
- * long as its last guess made them. See journal/quick-disks.md.
+ * Measures a disk's two limits, with a few seconds each of short, long and middling reads. {@link
+ * DiskRates} can't learn them well from a dense node's loads, whose reads are all about as long as
+ * its last guess made them. See journal/quick-disks.md.
  */
 final class DiskTrial {
   /** Batches double until one takes so long. The earlier ones use up any short burst. */
@@ -50,20 +50,33 @@ final class DiskTrial {
     this.mayGoOn = mayGoOn;
   }
 
-  /** How many bytes take as long as one read. Empty if it was disturbed, or the files are small. */
-  OptionalInt bytesPerOperation() {
-    OptionalDouble nanosPerShort = nanosPerRead(1);
-    OptionalDouble nanosPerLong =
-        nanosPerShort.isEmpty() ? nanosPerShort : nanosPerRead(ReadPlan.MAX_PAGES);
-    if (nanosPerLong.isEmpty()) {
-      return OptionalInt.empty();
-    }
-    double share = nanosPerShort.orElseThrow() / nanosPerLong.orElseThrow();
-    return OptionalInt.of(
-        Math.clamp((long) (share * ReadPlan.MAX_BYTES), PAGE_BYTES, ReadPlan.MAX_BYTES));
+  /** Empty if it was disturbed, or the files are small. */
+  Optional<ReadPrice> price() {
+    return nanosPerRead(1)
+        .flatMap(
+            shortest ->
+                nanosPerRead(ReadPlan.MAX_PAGES)
+                    .flatMap(longest -> price(shortest, longest / ReadPlan.MAX_PAGES)));
   }
 
-  private OptionalDouble nanosPerRead(int pages) {
+  /** Reads that meet both limits at once show how far the limits share the disk's time. */
+  private Optional<ReadPrice> price(double nanosPerRead, double nanosPerPage) {
+    long exact = Math.round(nanosPerRead / nanosPerPage * PAGE_BYTES);
+    int bytesPerRead = Math.clamp(exact, PAGE_BYTES, ReadPlan.MAX_BYTES);
+    int pages = Math.clamp(Math.ceilDiv(bytesPerRead, PAGE_BYTES), 2, ReadPlan.MAX_PAGES);
+    double ifSeparate = Math.max(nanosPerRead, pages * nanosPerPage);
+    double ifShared = nanosPerRead + (pages - 1) * nanosPerPage;
+    return nanosPerRead(pages)
+        .map(
+            nanos -> {
+              double sharing = Math.min(1, (nanos - ifSeparate) / (ifShared - ifSeparate));
+              return sharing > 0 && ifShared > ifSeparate
+                  ? new ReadPrice(bytesPerRead, (int) (bytesPerRead / sharing - PAGE_BYTES))
+                  : ReadPrice.ofSeparateLimits(bytesPerRead);
+            });
+  }
+
+  private Optional<Double> nanosPerRead(int pages) {
     long most = Math.min(MOST_BATCH, MOST_PASSES * ranges.pages() / pages);
     for (int count = FIRST_BATCH; count <= most && mayGoOn.getAsBoolean(); count *= 2) {
       List<Operation> batch = batchOf(count, pages);
@@ -79,15 +92,15 @@ final class DiskTrial {
         break;
       } else if (took.compareTo(LEAST_TIME) >= 0) {
         return foreign * OWN_PER_FOREIGN <= count
-            ? OptionalDouble.of((double) took.toNanos() / (double) (count + foreign))
-            : OptionalDouble.empty();
+            ? Optional.of((double) took.toNanos() / (double) (count + foreign))
+            : Optional.empty();
       }
     }
-    return OptionalDouble.empty();
+    return Optional.empty();
   }
 
   private List<Operation> batchOf(int count, int pages) {
-    int together = pages == 1 ? queue.mostReadsInAGroup() : 1;
+    int together = Math.min(queue.mostReadsInAGroup(), ReadPlan.MAX_PAGES / pages);
     List<Operation> batch = new ArrayList<>();
     long firstSeed = scheduler.randomLong();
     for (int left = count; left > 0; left -= together) {

@@ -2,6 +2,7 @@ package dev.permacode.storage.cache;
 
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
+import dev.permacode.records.ReadPrice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,9 +42,9 @@ final class ReadPlan {
   }
 
   /** Each of up to so many pages, in the order in which their pages were first added. */
-  List<PageRead> reads(int bytesPerOperation, int mostPages) {
+  List<PageRead> reads(ReadPrice price, int mostPages) {
     long[] pages = distinctKeys();
-    int[] otherEnds = join(pages, bytesPerOperation, Math.min(MAX_PAGES, mostPages));
+    int[] otherEnds = join(pages, price, Math.min(MAX_PAGES, mostPages));
     int[] firsts = new int[pages.length];
     for (int first = 0; first < pages.length; first = otherEnds[first] + 1) {
       Arrays.fill(firsts, first, otherEnds[first] + 1, first);
@@ -77,13 +78,15 @@ final class ReadPlan {
    * Gives the index of each read's last page at that of its first, and the reverse. The disk's time
    * is that of the operations or of the bytes, whichever is longer.
    */
-  private static int[] join(long[] pages, int bytesPerOperation, int mostPages) {
+  private static int[] join(long[] pages, ReadPrice price, int mostPages) {
+    int bytesPerOperation = price.bytesPerRead();
     int[] otherEnds = IntStream.range(0, pages.length).toArray();
     long spareBytes = (long) pages.length * (bytesPerOperation - PAGE_BYTES);
     for (long gapAndPage : gapsInOrder(pages)) {
       long gapBytes = (gapAndPage >>> Integer.SIZE) * PAGE_BYTES;
       // Other searches can use the operations that this one leaves, so small gaps always close.
-      if (gapBytes > Math.max(bytesPerOperation / 2, spareBytes)) {
+      if (gapBytes > Math.max(bytesPerOperation / 2, spareBytes)
+          || gapBytes > price.longestGapBytes()) {
         break;
       }
       int first = otherEnds[(int) gapAndPage - 1];

@@ -2,6 +2,7 @@ package dev.permacode.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.records.ReadPrice;
 import dev.permacode.storage.cache.DiskQueue.Operation;
 import dev.permacode.testkit.InlineScheduler;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -83,7 +85,7 @@ class DiskQueueTest {
   @Test
   void readsThatAreHeldBackTeachNothingOfTheDisk() {
     DiskQueue deep = new DiskQueue(scheduler, 8, () -> 16);
-    int before = deep.bytesPerOperation();
+    int before = deep.price().bytesPerRead();
     Runnable upkeepMeanwhile =
         () -> {
           for (int bytes : new int[] {4 << 10, 256 << 10}) {
@@ -92,7 +94,7 @@ class DiskQueueTest {
           }
         };
     deep.run(List.of(new Operation(0, upkeepMeanwhile)), Priority.LOAD);
-    assertThat(deep.bytesPerOperation()).isEqualTo(before);
+    assertThat(deep.price().bytesPerRead()).isEqualTo(before);
   }
 
   @ParameterizedTest
@@ -182,6 +184,18 @@ class DiskQueueTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4, 10, 43})
+  void upkeepTakesAboutATwentiethOfAnyDisksTime(int kibPerRead) {
+    queue.triedPrice = Optional.of(ReadPrice.ofSeparateLimits(kibPerRead << 10));
+    Operation check = new Operation(1 << 20, () -> order.append('u'));
+    scheduler.execute(() -> queue.run(Collections.nCopies(200, check), Priority.UPKEEP));
+    int reads = 1 << 16;
+    run('A', reads, Priority.LOAD);
+    int checks = order.substring(0, order.lastIndexOf("A")).replace("A", "").length();
+    assertThat(checks * 1024.0 / kibPerRead / reads).isBetween(0.04, 0.05);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "3000, 125, 42",
     "16000, 125, 8",
@@ -196,6 +210,6 @@ class DiskQueueTest {
       Operation read = new Operation(bytes, () -> scheduler.sleep(Duration.ofNanos(nanos)));
       queue.run(Collections.nCopies(1000, read), Priority.LOAD);
     }
-    assertThat(queue.bytesPerOperation() >> 10).isBetween(kib - 1, kib);
+    assertThat(queue.price().bytesPerRead() >> 10).isBetween(kib - 1, kib);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.permacode.core.env.LocalDisk;
+import dev.permacode.records.ReadPrice;
 import dev.permacode.testkit.InlineScheduler;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,7 @@ class DiskTrialTest {
   private final Ranges whole = new Ranges();
   private Runnable atEachRead = () -> {};
   private boolean failing;
+  private boolean limitsShareTime;
 
   /** Its first so many reads take no time. */
   private Cache cacheOn(int readsASecond, int megabytesASecond, int burst, int fileBytes)
@@ -39,9 +42,12 @@ class DiskTrialTest {
           @Override
           public boolean[] readTogether(List<Read> reads) {
             for (Read read : reads) {
+              long ofRead = 1_000_000_000 / readsASecond;
+              long ofBytes = 1000L * read.into().length / megabytesASecond;
               long nanos =
-                  Math.max(
-                      1_000_000_000 / readsASecond, 1000L * read.into().length / megabytesASecond);
+                  limitsShareTime
+                      ? ofRead + ofBytes - 4_096_000 / megabytesASecond
+                      : Math.max(ofRead, ofBytes);
               clock.sleep(Duration.ofNanos(credit-- > 0 ? 0 : nanos));
               atEachRead.run();
             }
@@ -61,13 +67,24 @@ class DiskTrialTest {
     Cache cache = cacheOn(reads, megabytes, burst, 1 << 30);
     long start = clock.nanoTime();
     assertThat(cache.tryDisk(whole, () -> true)).isTrue();
-    assertThat(cache.triedBytesPerRead())
-        .isCloseTo(megabytes * 1_000_000 / reads, withinPercentage(2));
-    assertThat(clock.since(start)).isLessThan(Duration.ofSeconds(8));
+    ReadPrice price = cache.triedPrice().orElseThrow();
+    assertThat(price.bytesPerRead()).isCloseTo(megabytes * 1_000_000 / reads, withinPercentage(2));
+    assertThat(price.longestGapBytes()).isGreaterThan(ReadPlan.MAX_BYTES);
+    assertThat(clock.since(start)).isLessThan(Duration.ofSeconds(12));
   }
 
   @Test
   void aLoadsReadsThenMeetBothLimitsAtOnce() throws IOException {
+    assertThat(bytesInEachReadOfALoad()).isBetween(9_000L, 11_000L);
+  }
+
+  @Test
+  void whereTheLimitsShareTheTimeOnlyTheShortestGapsAreRead() throws IOException {
+    limitsShareTime = true;
+    assertThat(bytesInEachReadOfALoad()).isBetween(5_000L, 6_000L);
+  }
+
+  private long bytesInEachReadOfALoad() throws IOException {
     Cache cache = cacheOn(7000, 70, 0, 1 << 28);
     cache.tryDisk(whole, () -> true);
     Cache.Usage before = cache.usage();
@@ -75,7 +92,7 @@ class DiskTrialTest {
     new Random(1).ints(2000, 0, 1 << 26).forEach(at -> scattered.add(whole.file(0), at, 1));
     cache.fetch(scattered, Priority.LOAD);
     long bytes = cache.usage().bytesRead() - before.bytesRead();
-    assertThat(bytes / (cache.usage().reads() - before.reads())).isBetween(9_000L, 11_000L);
+    return bytes / (cache.usage().reads() - before.reads());
   }
 
   @Test
@@ -92,7 +109,8 @@ class DiskTrialTest {
   @Test
   void aTrialBesideOtherReadsLeavesTheLastFigure() throws IOException {
     Cache cache = cacheOn(3000, 125, 0, 1 << 30);
-    cache.setTriedBytesPerRead(9000);
+    ReadPrice last = ReadPrice.ofSeparateLimits(9000);
+    cache.setTriedPrice(Optional.of(last));
     boolean[] inside = {false};
     atEachRead =
         () -> {
@@ -103,6 +121,6 @@ class DiskTrialTest {
           }
         };
     assertThat(cache.tryDisk(whole, () -> true)).isFalse();
-    assertThat(cache.triedBytesPerRead()).isEqualTo(9000);
+    assertThat(cache.triedPrice()).contains(last);
   }
 }

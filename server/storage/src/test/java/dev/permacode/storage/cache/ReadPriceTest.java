@@ -4,6 +4,7 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.Disk;
+import dev.permacode.records.ReadPrice;
 import dev.permacode.storage.DirectDisk;
 import dev.permacode.testkit.InlineScheduler;
 import java.nio.file.Path;
@@ -50,7 +51,8 @@ class ReadPriceTest {
         random
             .longs(PAGES_IN_A_SEARCH, 0, (long) PAGES_IN_A_SEARCH * spread)
             .forEach(page -> plan.add(file, file.keyAt(page * PAGE_BYTES)));
-        for (PageRead read : plan.reads(rates.bytesPerOperation(), ReadPlan.MAX_PAGES)) {
+        for (PageRead read :
+            plan.reads(ReadPrice.ofSeparateLimits(rates.bytesPerOperation()), ReadPlan.MAX_PAGES)) {
           bytes += read.bytes();
           unchargedBytes += read.bytes();
           if (++reads % READS_TIMED_TOGETHER == 0) {

@@ -167,9 +167,10 @@ public final class Finder {
    * short turns would cut up the passes through them.
    */
   private int keysInATurn(IndexParts index) {
-    return index.level().isEmpty() || index.lacksASlice() || !indexes.hasOutgrownCache()
+    int pages = HeldPages.pagesIn(holdings.cache().bytesForASearch());
+    return index.level().isEmpty() || index.lacksASlice()
         ? Integer.MAX_VALUE
-        : Math.max(LEAST_IN_A_TURN, held.capacity() / (1 + index.young().size()));
+        : Math.max(LEAST_IN_A_TURN, pages / (1 + index.young().size()));
   }
 
   /** From now on, {@link #find} gives way to other work at the disk. */

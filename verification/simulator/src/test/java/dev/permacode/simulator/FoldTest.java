@@ -192,6 +192,14 @@ class FoldTest {
   }
 
   @Test
+  void aLoadIsSearchedInSeveralTurns() {
+    long[] first = loadAndFold(400);
+    long[] second = load(1200);
+    assertThat(second).startsWith(first).doesNotHaveDuplicates();
+    assertThat(loadAndFold(1200)).isEqualTo(second);
+  }
+
+  @Test
   void aLostSliceIsRebuiltAlone() {
     long[] codes = loadAndFold(700);
     List<String> before = indexFiles(scene.host(0));

@@ -25,6 +25,13 @@ final class LevelPlants {
               "test FoldTest aBitFlipsInOneSearchOfASlice",
               new Edit("storage.SecondSearch", "if (level != null) {", "if (false) {")),
           new Plant(
+              "R4 each turn of the second search takes the first one's keys",
+              "test FoldTest aLoadIsSearchedInSeveralTurns",
+              new Edit(
+                  "storage.Finder",
+                  "search.codes(), part.from, part.to,",
+                  "search.codes(), 0, part.to - part.from,")),
+          new Plant(
               "R4 a level that lacks a slice proves a miss",
               "test FoldTest aLostSliceThatHasNoRoomProvesNoMiss",
               new Edit("storage.ShardIndex", "current.lacksASlice() ? 0 :", ""),

@@ -15,16 +15,19 @@ public final class HeldPages {
   private final int mostPages;
 
   public HeldPages(long mostBytes) {
-    this.mostPages = Math.toIntExact(mostBytes / RunPage.BYTES);
+    this.mostPages = pagesIn(mostBytes);
+  }
+
+  public static int pagesIn(long bytes) {
+    return Math.toIntExact(bytes / RunPage.BYTES);
   }
 
   public void clear() {
     pages.clear();
   }
 
-  /** In pages. */
-  public int capacity() {
-    return mostPages;
+  boolean hasRoomForAny() {
+    return mostPages > 0;
   }
 
   boolean has(IndexRun run, int number, IndexRun.Copy copy) {

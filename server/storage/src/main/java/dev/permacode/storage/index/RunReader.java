@@ -58,7 +58,7 @@ public final class RunReader {
     long lowest = Pairs.first(wanted.get(from));
     long highest = Pairs.first(wanted.get(to - 1));
     PageGuide guide = run.guide(copy);
-    if (held.capacity() == 0
+    if (!held.hasRoomForAny()
         && ((highest - lowest) * run.header.pages()) >> Integer.SIZE
             < (long) DENSE_PAGES * (to - from - 1)) {
       int first = guide.pageOf(lowest);

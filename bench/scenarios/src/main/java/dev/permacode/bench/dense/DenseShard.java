@@ -53,6 +53,7 @@ public final class DenseShard implements Callable<Integer> {
   private static final int MOST_GROWTH = 4;
 
   private static final int HOURS_IN_A_LOAD = 10;
+  private static final int ERASED_IDS = 20;
   private static final String FOLD_BEGINS = "Folding the index";
   private static final String FOLD_ENDS = "Folded the index";
 
@@ -74,6 +75,7 @@ public final class DenseShard implements Callable<Integer> {
     COLD,
     RESTART,
     LOST,
+    MERGE,
     YOUNG,
     FOLD;
 
@@ -129,6 +131,7 @@ public final class DenseShard implements Callable<Integer> {
           case COLD -> hoursWith(COLD_MIB, "cold", rig, report);
           case RESTART -> restart(rig, report);
           case LOST -> loseIndex(rig, report);
+          case MERGE -> hourBesideAMerge(rig, report);
           case YOUNG -> addYoungRuns(rig, past, report);
           case FOLD -> growUntilAFold(rig, past, report);
         }
@@ -217,6 +220,14 @@ public final class DenseShard implements Callable<Integer> {
     report.add("largest index file lost", lost.with(rig.nodes.usage().getFirst().figures()));
   }
 
+  /** An erasure stands for a merge, since it rewrites large files in the same way. */
+  private void hourBesideAMerge(Rig rig, Report report) throws IOException {
+    rig.calls().erase(ERASED_IDS);
+    report.add("hour beside a merge", hour(rig, scaled(RETURNING)));
+    rig.nodes.capDisks(DiskCap.Rates.UNLIMITED);
+    report.add("rest of the merge", new Figures().with(Figures.WALL, rig.nodes.awaitQuiet()));
+  }
+
   private void loadTenHours(Rig rig) {
     var _ = rig.calls().hour(HOURS_IN_A_LOAD * scaled(NEW), 0).get();
   }
@@ -238,7 +249,7 @@ public final class DenseShard implements Callable<Integer> {
     hoursWith(USUAL_MIB, "young runs, usual cache", rig, report);
   }
 
-  /** A machine folds one shard at a time, so only the hours are held to the shard's share. */
+  /** A machine seldom folds two shards at once, so only the hours are held to the shard's share. */
   private void growUntilAFold(Rig rig, Past past, Report report) throws IOException {
     long begun = rig.nodes.timesLogged(FOLD_BEGINS);
     long ended = rig.nodes.timesLogged(FOLD_ENDS);

@@ -59,12 +59,14 @@ final class Fold {
   /**
    * Returns false if it gave up, because the shard has lost what it was folding. The index's files
    * must be kept open for it.
+   *
+   * @param atOnce how many folds share the heap
    */
   static boolean run(
-      PackHoldings holdings, ShardHolding shard, FoldPolicy policy, LongConsumer pace) {
+      PackHoldings holdings, ShardHolding shard, FoldPolicy policy, int atOnce, LongConsumer pace) {
     Fold fold = new Fold(holdings, shard, policy, pace);
     try {
-      Optional<OldLevel> level = fold.build();
+      Optional<OldLevel> level = fold.build(atOnce);
       level.ifPresent(fold::publish);
       return level.isPresent();
     } finally {
@@ -74,7 +76,7 @@ final class Fold {
     }
   }
 
-  private Optional<OldLevel> build() {
+  private Optional<OldLevel> build(int atOnce) {
     long fresh = end.rank() - earlier.map(it -> it.end().rank()).orElse(0L);
     long sliceEntries = end.rank() / slicing.slices();
     if (fresh == 0) {
@@ -82,9 +84,8 @@ final class Fold {
     }
     try (IndexFileWriter scratch = newFile(fresh + end.rank())) {
       log("Folding", fresh + " strings to read");
-      LevelBuilder builder =
-          new LevelBuilder(
-              scratch, shard.shard(), earlier, slicing, end, indexes.batchFor(sliceEntries, 1));
+      int batch = indexes.batchFor(sliceEntries, atOnce);
+      LevelBuilder builder = new LevelBuilder(scratch, shard.shard(), earlier, slicing, end, batch);
       while (!builder.reached().equals(end)) {
         if (!isWanted() || !holdings.readingChain(shard::chain, it -> readLink(it, builder))) {
           return Optional.empty();

@@ -6,7 +6,10 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -18,6 +21,9 @@ public final class Folds {
   private static final int REST_PER_FAILURE = 8;
 
   private static final Duration LEAST_REST = Duration.ofSeconds(10);
+
+  /** The free bytes that a first fold asks for. */
+  private static final int ROOM_PER_STRING = 4 * Indexes.BYTES_PER_ENTRY;
 
   private final Scheduler scheduler;
   private final PackHoldings holdings;
@@ -56,29 +62,37 @@ public final class Folds {
   }
 
   /**
-   * Folds one shard, if any is due.
+   * Folds some of the shards that are due, each on a thread of its own. Many are due only after an
+   * upgrade or a repair, and loads are slow until the served ones have their levels.
    *
    * @param served the shards that loads ask this node about, which come first
-   * @param pace hears how many bytes it is about to go through, and may hold it back
+   * @param pace hears how many bytes a thread is about to go through, and may hold it back
    */
-  public void runOne(FoldPolicy policy, IntPredicate served, LongConsumer pace) {
+  public void runSome(FoldPolicy policy, IntPredicate served, int threads, LongConsumer pace) {
     long began = scheduler.nanoTime();
-    boolean ended = false;
+    List<ShardHolding> shards = next(policy, served, threads);
+    AtomicInteger unfinished = new AtomicInteger(shards.size());
     try {
-      // Chosen again after damage, which may have cost the shard a slice.
-      ended =
-          indexes.reading(
-              () ->
-                  next(policy, served)
-                      .map(shard -> Fold.run(holdings, shard, policy, pace))
-                      .orElse(true));
-      // Or the next fold, as a reader, would keep the files that this one has replaced open.
+      scheduler.parallel(
+          shards.size(),
+          threads,
+          i -> {
+            ShardHolding shard = shards.get(i);
+            // Asked again after damage, which may have cost the shard a slice.
+            if (indexes.reading(
+                () ->
+                    !isDue(shard, policy)
+                        || Fold.run(holdings, shard, policy, shards.size(), pace))) {
+              unfinished.decrementAndGet();
+            }
+          });
+      // Or the next folds, as readers, would keep the files that these have replaced open.
       indexes.sweep();
     } catch (PermacodeException e) {
       // The young runs serve meanwhile, and the node says that it is full.
       e.rethrowUnless(PermacodeException.Kind.DISK_FULL);
     } finally {
-      if (!ended) {
+      if (unfinished.get() > 0) {
         rest =
             new Deadline(
                 scheduler, scheduler.since(began).multipliedBy(REST_PER_FAILURE).plus(LEAST_REST));
@@ -86,10 +100,19 @@ public final class Folds {
     }
   }
 
-  private Optional<ShardHolding> next(FoldPolicy policy, IntPredicate served) {
-    return due(policy)
-        .max(
-            Comparator.comparing((ShardHolding shard) -> served.test(shard.shard()))
-                .thenComparingLong(shard -> shard.index.parts().youngStrings()));
+  /** Only as many as the disk has room for together, or each would make the others fail. */
+  private List<ShardHolding> next(FoldPolicy policy, IntPredicate served, int most) {
+    Map<ShardHolding, IndexParts> due = new LinkedHashMap<>();
+    due(policy).forEach(shard -> due.put(shard, shard.index.parts()));
+    long strings = due.values().stream().mapToLong(parts -> parts.end().rank()).max().orElse(1);
+    long room = holdings.cache().disk().freeBytes() / ROOM_PER_STRING / Math.max(1, strings);
+    return due.entrySet().stream()
+        .sorted(
+            Comparator.comparing(
+                    (Map.Entry<ShardHolding, IndexParts> it) -> !served.test(it.getKey().shard()))
+                .thenComparingLong(it -> -it.getValue().youngStrings()))
+        .limit(Math.clamp(room, 1, most))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

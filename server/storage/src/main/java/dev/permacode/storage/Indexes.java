@@ -279,9 +279,8 @@ final class Indexes {
    * so many shares of the heap for that.
    */
   int batchFor(long sliceEntries, int shares) {
-    long all =
-        Math.min(sliceEntries / BATCHES_PER_SLICE, cache.capacity() / CACHE_PER_SORTED_ENTRY);
-    return (int) Math.max(LEAST_BATCH, all / shares);
+    long share = cache.capacity() / CACHE_PER_SORTED_ENTRY / shares;
+    return (int) Math.max(LEAST_BATCH, Math.min(sliceEntries / BATCHES_PER_SLICE, share));
   }
 
   private void write(RunOutput output, Function<RunOutput, List<IndexRun>> writing) {

@@ -97,7 +97,8 @@ final class LostSlices {
     Slicing slicing = level.slicing(spec.shards());
     long entries = level.end().rank() / slicing.slices();
     int threads = Math.min(MOST_THREADS, scheduler.parallelism());
-    int batch = indexes.batchFor(entries, HEAP_OF_ONE_PILE * threads);
+    int shares = HEAP_OF_ONE_PILE * threads;
+    int batch = indexes.batchFor(entries / shares, shares);
     List<IndexFileWriter> files = new ArrayList<>();
     try {
       List<SliceSorter> sorters = new ArrayList<>();

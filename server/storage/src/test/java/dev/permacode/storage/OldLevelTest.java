@@ -198,9 +198,10 @@ class OldLevelTest {
         .holdings
         .indexUpkeep()
         .folds()
-        .runOne(
+        .runSome(
             FoldPolicy.early(1000),
             _ -> true,
+            1,
             _ -> {
               if (steps[0]++ < 12) {
                 load(1100);
@@ -215,6 +216,31 @@ class OldLevelTest {
   }
 
   @Test
+  void foldsStartTogetherOnlyAsFarAsTheDiskHasRoomAndServedShardsFirst() {
+    reference = new Reference(4, 64, 1);
+    replica = new TestReplica(reference, 1);
+    load(8000);
+    replica.index();
+    replica.disk.freeBytes = 60_000;
+    assertThat(shardsWithALevelAfterOneRound()).containsExactly(2);
+    replica.disk.freeBytes = Long.MAX_VALUE;
+    assertThat(shardsWithALevelAfterOneRound()).hasSize(3);
+    replica.assertAnswers(reference.head());
+  }
+
+  private List<Integer> shardsWithALevelAfterOneRound() {
+    replica
+        .holdings
+        .indexUpkeep()
+        .folds()
+        .runSome(FoldPolicy.early(500), it -> it == 2, 2, _ -> {});
+    return replica.holdings.shards().stream()
+        .filter(shard -> shard.index.parts().level().isPresent())
+        .map(ShardHolding::shard)
+        .toList();
+  }
+
+  @Test
   void aFoldIsNotUsedIfTwoSearchesHaveDisagreedMeanwhile() {
     load(3000);
     replica.index();
@@ -225,7 +251,7 @@ class OldLevelTest {
                 .hasMessageContaining("disagree");
           }
         };
-    replica.holdings.indexUpkeep().folds().runOne(FoldPolicy.early(2000), _ -> true, _ -> {});
+    replica.holdings.indexUpkeep().folds().runSome(FoldPolicy.early(2000), _ -> true, 1, _ -> {});
     replica.holdings.indexes().sweep();
     assertThat(parts()).isEqualTo(IndexParts.NONE);
     assertThat(indexFiles()).isEmpty();
@@ -289,7 +315,7 @@ class OldLevelTest {
     replica.index();
     List<String> young = indexFiles();
     replica.disk.afterRename = () -> replica.disk.freeBytes = 0;
-    replica.holdings.indexUpkeep().folds().runOne(FoldPolicy.early(500), _ -> true, _ -> {});
+    replica.holdings.indexUpkeep().folds().runSome(FoldPolicy.early(500), _ -> true, 1, _ -> {});
     replica.holdings.indexes().sweep();
     assertThat(indexFiles()).isEqualTo(young);
 
@@ -405,7 +431,7 @@ class OldLevelTest {
               flipUnderChecksum(bytes, chosen / 4 + (chosen % 8 == 7 ? 8 * PAGE_BYTES : 0));
             }
           };
-      replica.holdings.indexUpkeep().folds().runOne(FoldPolicy.early(400), _ -> true, _ -> {});
+      replica.holdings.indexUpkeep().folds().runSome(FoldPolicy.early(400), _ -> true, 1, _ -> {});
       refusals += writes[0] > 5 ? 1 : 0;
       assertThat(parts().young()).isEmpty();
       assertFindsAll();

@@ -124,7 +124,7 @@ final class TestReplica {
     index();
     Folds folds = holdings.indexUpkeep().folds();
     while (folds.areDue(policy)) {
-      folds.runOne(policy, _ -> true, _ -> {});
+      folds.runSome(policy, _ -> true, 2, _ -> {});
     }
     index();
   }

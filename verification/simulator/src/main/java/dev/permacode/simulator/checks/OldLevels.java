@@ -33,6 +33,9 @@ public final class OldLevels extends Check {
 
   private final Map<Replica, StoredLevel> lastWritten = new HashMap<>();
 
+  /** By host, the shard of the slice that it wrote last. */
+  private final Map<String, Integer> lastSliced = new HashMap<>();
+
   OldLevels(Cluster cluster) {
     super(cluster);
   }
@@ -65,6 +68,7 @@ public final class OldLevels extends Check {
   private void noteWritten(String host, IndexDirectory directory) {
     directory.level().ifPresent(level -> noteFold(host, directory.dictionary(), level));
     for (IndexDirectory.Entry entry : directory.entries()) {
+      entry.run().slice().ifPresent(_ -> lastSliced.put(host, entry.run().shard()));
       StoredLevel level =
           lastWritten.get(new Replica(host, directory.dictionary(), entry.run().shard()));
       cluster.coverage.reachIf(
@@ -74,6 +78,9 @@ public final class OldLevels extends Check {
 
   private void noteFold(String host, long dictionary, StoredLevel level) {
     StoredLevel before = lastWritten.put(new Replica(host, dictionary, level.shard()), level);
+    cluster.coverage.reachIf(
+        before == null && lastSliced.getOrDefault(host, level.shard()) != level.shard(),
+        Case.FOLDS_AT_ONCE);
     if (before != null && before.count() < level.count()) {
       boolean doubled = before.sliceSums().length < level.sliceSums().length;
       cluster.coverage.reach(doubled ? Case.FOLD_DOUBLES_THE_SLICES : Case.FOLD_EXTENDS_A_LEVEL);

@@ -31,6 +31,7 @@ A page describes the product as it was when the page was written, so its names a
 - [What may be counted together, and marks that stay short](marks.md)
 - [Rename, drop, backup and restore](dictionaries.md)
 - [Backups that cost what has changed](backups.md)
+- [Copies that catch up, and more shards](copies.md)
 - [Erasure](erase.md)
 - [Erasures as lists in the witness](erasure-lists.md)
 - [Leases on decodes and names](leases.md)

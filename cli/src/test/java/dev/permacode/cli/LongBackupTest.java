@@ -57,7 +57,8 @@ class LongBackupTest {
             new long[0],
             0,
             "",
-            Optional.empty());
+            Optional.empty(),
+            0);
     head = record.version().head();
     return record;
   }

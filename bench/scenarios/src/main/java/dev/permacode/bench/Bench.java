@@ -7,6 +7,7 @@ import dev.permacode.bench.scenario.BackupAndRestore;
 import dev.permacode.bench.scenario.Cold;
 import dev.permacode.bench.scenario.Columns;
 import dev.permacode.bench.scenario.Commands;
+import dev.permacode.bench.scenario.Copies;
 import dev.permacode.bench.scenario.Counts;
 import dev.permacode.bench.scenario.DailyErasures;
 import dev.permacode.bench.scenario.Decode;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ScopeType;
       MovingIn.class,
       BackupAndRestore.class,
       DailyErasures.class,
+      Copies.class,
       Rebuild.class,
       Outage.class,
       Idle.class,

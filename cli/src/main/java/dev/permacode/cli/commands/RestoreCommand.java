@@ -7,6 +7,7 @@ import dev.permacode.backup.Summary;
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.Words;
 import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.ClusterStatus;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     description =
-        "Make a dictionary from a backup. It serves reads at once, and takes loads after 'permacode resume DICT'.")
+        "Make a dictionary from a backup. It serves reads at once, and takes loads after 'permacode resume DICT'. Until then, run this again to add the backup's later versions.")
 final class RestoreCommand extends DictionaryCommand {
   @Option(names = "--from", required = true, paramLabel = "DIR|URL", description = "The backup.")
   String from = "";
@@ -38,6 +39,13 @@ final class RestoreCommand extends DictionaryCommand {
       paramLabel = "R",
       description = "Default: as many as it had, or as the cluster has nodes if that is fewer.")
   @Nullable Integer replicas;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "A multiple of the backup's. With more than the original has, the copy may stand beside it, until 'permacode replace'. Default: as many as it has.")
+  @Nullable Integer shards;
 
   @Option(
       names = "--check-only",
@@ -64,6 +72,7 @@ final class RestoreCommand extends DictionaryCommand {
     UsageException.check(!checkOnly || !onWorkers.isGiven, "--check-only uses no workers.");
     UsageException.check(!from.isEmpty(), "--from is empty.");
     UsageException.check(version == null || version >= 0, "Versions count from 0.");
+    UsageException.check(shards == null || shards > 0, "--shards must be at least 1.");
     UsageException.check(replicas == null || replicas > 0, "--replicas must be at least 1.");
   }
 
@@ -119,16 +128,26 @@ final class RestoreCommand extends DictionaryCommand {
           RestoreRun.restore(
               permacode,
               backup,
-              name,
-              copies,
-              eraseAgain,
+              new RestoreRun.Wish(name, copies, shards == null ? 0 : shards, eraseAgain),
               workers != null ? workers : LocalCarrier.of(backup.location()),
               (count, total) -> progress.show("Restoring", count, total));
     }
+    Dictionary restored = permacode.dictionary(name);
+    String next =
+        permacode.list().stream()
+            .filter(it -> it.identity().equals(done.identity()) && !it.name().equals(name))
+            .findAny()
+            .map(
+                it ->
+                    "Once it has every version, run 'permacode replace %s --with %s'."
+                        .formatted(it.name(), name))
+            .orElse(
+                "Restore a later backup or import any codes that were given since, and then run 'permacode resume %s'."
+                    .formatted(name));
     printer.print(
         done,
-        "Restored version %1$d of %2$s (highest code: %3$d, replicas: %4$d). Import any codes that were given since, and then run 'permacode resume %2$s'."
-            .formatted(done.version(), name, done.size(), permacode.dictionary(name).replicas()));
+        "Restored version %d of %s (highest code: %d, replicas: %d). %s"
+            .formatted(done.version(), name, done.size(), restored.replicas(), next));
   }
 
   /**

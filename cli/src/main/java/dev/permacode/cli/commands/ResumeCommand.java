@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     description =
-        "Take loads again after an import or a restore; or with --after, after lost history, whose versions are given up for good.",
+        "Take loads again after an import, a restore or a hold; or with --after, after lost history, whose versions are given up for good.",
     footer = {
       "",
       "If the voters' newest catalog/ folders still exist, don't resume: stop all loads and nodes, put those back, and start the nodes. That loses whatever was committed on the restored ones, so first see in 'permacode status' whether any dictionary has a later version than was restored. After a resume it is too late.",

@@ -42,14 +42,38 @@ final class Housekeeping {
 
   boolean drop(String name) {
     Optional<Long> present = named(name).map(DictionaryInfo::id);
-    Optional<Long> earlier =
-        all.dropped().stream()
-            .filter(it -> it.name().equals(name))
-            .map(Dropped::dictionary)
-            .reduce((first, last) -> last);
     context.ask(
-        new CatalogRequest.Drop(present.or(() -> earlier).orElseThrow(() -> notFound(name)), name));
+        new CatalogRequest.Drop(
+            present.or(() -> lastDropped(name)).orElseThrow(() -> notFound(name)), name));
     return present.isPresent();
+  }
+
+  void hold(String name) {
+    DictionaryInfo found = named(name).orElseThrow(() -> notFound(name));
+    context.ask(new CatalogRequest.HoldLoads(found.id(), found.version()));
+  }
+
+  void replace(String name, String copy) {
+    DictionaryInfo found = named(name).orElseThrow(() -> notFound(name));
+    List<String> former = found.formerNames();
+    if (named(copy).isPresent() && !copy.equals(name)) {
+      context.ask(new CatalogRequest.Replace(found.id(), name, named(copy).get().id()));
+    } else if (copy.equals(name)) {
+      throw PermacodeException.invalid("A dictionary can't replace itself.");
+    } else if (former.isEmpty() || !former.get(former.size() - 1).equals(copy)) {
+      throw notFound(copy);
+    } else {
+      // The first try may not have reached the witness.
+      long original = lastDropped(name).orElseThrow(() -> notFound(copy));
+      context.ask(new CatalogRequest.Replace(original, name, found.id()));
+    }
+  }
+
+  private Optional<Long> lastDropped(String name) {
+    return all.dropped().stream()
+        .filter(it -> it.name().equals(name))
+        .map(Dropped::dictionary)
+        .reduce((first, last) -> last);
   }
 
   private Optional<DictionaryInfo> named(String name) {

@@ -11,6 +11,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.VersionRecord;
@@ -160,6 +161,20 @@ public final class Backup implements AutoCloseable {
         .toList();
   }
 
+  /** One of its versions, up to the head. */
+  Head head(long version) {
+    return version == 0 ? spec.emptyHead() : versionsAfter(version - 1).getFirst().version().head();
+  }
+
+  /** A shard's digest before the segment that has this first code. */
+  long digestBefore(int shard, long firstCode) {
+    return blocks.digestBefore(shard, firstCode);
+  }
+
+  Strings stringsOf(Carrier.Delivery found) {
+    return PackedBlock.unpack(index.folder.block(found.part(), found.offset(), found.block()));
+  }
+
   private byte[] read(BlockMap.Placed placed) {
     return index.folder.block(placed.part(), placed.offset(), placed.block());
   }
@@ -172,6 +187,10 @@ public final class Backup implements AutoCloseable {
   /** The block that has this code's string. */
   Carrier.Delivery find(int shard, long code) {
     return blocks.find(shard, code).orElseThrow(() -> wrongStringsIn(shard));
+  }
+
+  boolean has(int shard, long code) {
+    return blocks.find(shard, code).isPresent();
   }
 
   /** Reads every string, and holds it and its code against the versions' digests. */
@@ -202,7 +221,7 @@ public final class Backup implements AutoCloseable {
     return Summary.of(spec, head, total, bytes.get());
   }
 
-  private PermacodeException wrongStringsIn(int shard) {
+  PermacodeException wrongStringsIn(int shard) {
     return index.folder.damaged(
         "the strings of shard " + shard + " are not those that were committed");
   }

@@ -120,6 +120,10 @@ public final class BackupRun {
       throw PermacodeException.invalid(
           "%s holds the backup of another dictionary, which was named '%s'. Use another folder."
               .formatted(folder, last.spec().name()));
+    } else if (last.spec().toSpec().shards() != spec.shards()) {
+      throw PermacodeException.invalid(
+          "%s holds '%s' in %d shards, and it now has %d. Use another folder."
+              .formatted(folder, spec.name(), last.spec().toSpec().shards(), spec.shards()));
     } else if (!history.contains(last.head().toHead())) {
       throw PermacodeException.invalid(
           "%s holds a version %d that '%s' lacks, so it is from another history. Keep it, and use another folder."

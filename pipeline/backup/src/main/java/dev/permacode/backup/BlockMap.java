@@ -88,6 +88,10 @@ final class BlockMap {
         .iterator();
   }
 
+  long digestBefore(int shard, long firstCode) {
+    return segments.floor(shard, firstCode - 1).map(Ranked::shardDigest).orElse(0L);
+  }
+
   Stream<Placed> blocksOf(int shard) {
     return blocks.all(shard);
   }
@@ -105,6 +109,6 @@ final class BlockMap {
                     .map(
                         it ->
                             new Carrier.Delivery(
-                                code, (int) (rank - it.rank), it.part, it.offset, it.block)));
+                                code, (int) (rank - it.rank), it.part, it.offset, it.block, null)));
   }
 }

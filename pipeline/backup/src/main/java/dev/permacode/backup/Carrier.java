@@ -40,8 +40,22 @@ public interface Carrier {
     }
   }
 
-  /** A block of the backup. The string with this code comes after {@code skip} others. */
-  record Delivery(long code, int skip, String part, long offset, BackupManifest.Block block) {}
+  /**
+   * A block of the backup. The string with this code comes after {@code skip} others.
+   *
+   * @param onlyShard if the dictionary has more shards than its backup, the one that is wanted
+   */
+  record Delivery(
+      long code,
+      int skip,
+      String part,
+      long offset,
+      BackupManifest.Block block,
+      @Nullable Integer onlyShard) {
+    Delivery narrowedTo(int shard) {
+      return new Delivery(code, skip, part, offset, block, shard);
+    }
+  }
 
   /**
    * Checks the strings against their digests, and writes them to new files of a run.

@@ -10,6 +10,8 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.Packer;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.store.Location;
 import java.nio.ByteBuffer;
@@ -221,11 +223,7 @@ public final class LocalCarrier implements Carrier {
 
   @Override
   public Optional<Reply.Wanted> feed(int node, Optional<Delivery> delivery) {
-    Optional<NodeRequest.Supply> supply =
-        delivery.map(
-            it ->
-                new NodeRequest.Supply(
-                    it.code(), it.skip(), folder.block(it.part(), it.offset(), it.block())));
+    Optional<NodeRequest.Supply> supply = delivery.map(this::supply);
     try {
       return Optional.of(
           shardMap
@@ -236,6 +234,24 @@ public final class LocalCarrier implements Carrier {
       shardMap.refreshSoon();
       return Optional.empty();
     }
+  }
+
+  private NodeRequest.Supply supply(Delivery wanted) {
+    byte[] block = folder.block(wanted.part(), wanted.offset(), wanted.block());
+    Integer shard = wanted.onlyShard();
+    if (shard == null) {
+      return new NodeRequest.Supply(wanted.code(), wanted.skip(), block);
+    }
+    Strings all = PackedBlock.unpack(block);
+    long[] hashes = shardMap.hash.ofAll(all);
+    Strings own = new Strings();
+    for (int row = wanted.skip(); row < all.count(); row++) {
+      if (spec.shardOf(hashes[row]) == shard) {
+        own.add(all, row);
+      }
+    }
+    return new NodeRequest.Supply(
+        wanted.code(), 0, own.count() == all.count() ? block : Packer.pack(own));
   }
 
   @Override

@@ -8,13 +8,15 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Frame;
 import dev.permacode.records.VersionRecord;
+import dev.permacode.records.VersionSplit;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,17 +24,40 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Gives a cluster a backup's version records, and then whichever blocks its nodes ask for. */
+/**
+ * Gives a cluster the version records that it lacks of a backup, and then whichever blocks its
+ * nodes ask for.
+ */
 public final class RestoreRun {
   /** These bits of a restore's id are those of {@link Backup#laterErasures} when it began. */
   private static final long ERASURE_BITS = 0xFFFF;
 
   private static final int PAGE_BYTES = 256 << 10;
+
+  /** About how many segments of the new shards are worked out at once. */
+  private static final long SEGMENTS_SPLIT_AT_ONCE = 200_000;
+
   private static final int MOST_FEEDS_PER_NODE = 16;
 
   private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /**
+   * What the dictionary is to be.
+   *
+   * @param replicas counts only if the dictionary is new
+   * @param shards a multiple of the backup's; or 0 for as many as the dictionary or else the backup
+   *     has
+   * @param eraseAgain whether to go on though the backup lacks an erasure that has no list
+   */
+  public record Wish(String name, int replicas, int shards, boolean eraseAgain) {}
+
+  /** A version as it is sent. */
+  private record Unsent(long parent, byte[] record, byte @Nullable [] split) {}
 
   private final ClientContext context;
   private final Scheduler scheduler;
@@ -45,11 +70,14 @@ public final class RestoreRun {
   /** By each node that is being fed, how many strings it has stored. */
   private final Map<Integer, Long> copied = new ConcurrentHashMap<>();
 
+  /** What those counts were when each node first answered, since earlier restores add to them. */
+  private final Map<Integer, Long> copiedBefore = new ConcurrentHashMap<>();
+
   /** Fails if the backup can't be read. */
   private final CompletableFuture<Boolean> over;
 
   /** The rest of the page of versions that was read last. */
-  private List<VersionRecord> unsent = List.of();
+  private List<Unsent> unsent = List.of();
 
   private RestoreRun(
       ShardMap shardMap, Backup backup, Carrier carrier, CompletableFuture<Boolean> over) {
@@ -63,43 +91,79 @@ public final class RestoreRun {
   }
 
   /**
-   * Returns once the dictionary serves reads. Its loads are then held. After a failure nobody can
-   * use it, and the same call carries on from where that one stopped.
+   * Returns once the dictionary serves the backup's version. Its loads are then held. If an earlier
+   * restore made it, and nobody has resumed it, it gains only the versions that it lacks, and
+   * serves its own meanwhile. After a failure the same call carries on from where that one stopped.
    */
   public static Summary restore(
       Permacode cluster, Backup backup, String name, int replicas, Watcher watcher) {
-    Carrier.Maker here = LocalCarrier.of(backup.location());
-    return restore(cluster, backup, name, replicas, false, here, watcher);
+    return restore(
+        cluster,
+        backup,
+        new Wish(name, replicas, 0, false),
+        LocalCarrier.of(backup.location()),
+        watcher);
   }
 
   public static Summary restore(
-      Permacode cluster,
-      Backup backup,
-      String name,
-      int replicas,
-      boolean eraseAgain,
-      Carrier.Maker carrier,
-      Watcher watcher) {
+      Permacode cluster, Backup backup, Wish wish, Carrier.Maker carrier, Watcher watcher) {
     ClientContext context = cluster.context();
+    String name = wish.name;
+    Optional<DictionaryInfo> earlier =
+        cluster.list().stream()
+            .filter(
+                it ->
+                    it.name().equals(name) && it.identity().equals(backup.spec.originalIdentity()))
+            .findAny();
+    int shards =
+        wish.shards != 0
+            ? wish.shards
+            : earlier.map(DictionaryInfo::shards).orElse(backup.spec.shards());
+    requireShards(backup, name, earlier.map(DictionaryInfo::shards).orElse(shards), shards);
     long id =
         (context.scheduler().randomLong() & ~ERASURE_BITS)
             | (backup.laterErasures() & ERASURE_BITS);
-    DictionarySpec spec = backup.spec.restoredAs(id, name, replicas);
-    byte[] rules = backup.rules.frame();
+    Optional<Head> from =
+        earlier
+            .map(DictionaryInfo::version)
+            .filter(it -> it <= backup.head().version())
+            .map(backup::head);
     Topology topology =
         context.ask(
             new CatalogRequest.BeginRestore(
-                spec, backup.head(), rules, eraseAgain, backup.erasures()));
+                backup.spec.restoredAs(id, name, wish.replicas).withShards(shards),
+                backup.head(),
+                backup.rules.frame(),
+                wish.eraseAgain,
+                backup.erasures(),
+                from));
     ShardMap shardMap = new ShardMap(context, topology);
-    if (backup.laterErasures() != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
+    requireShards(backup, name, shardMap.spec.shards(), shards);
+    boolean catchesUp =
+        earlier
+            .filter(
+                it ->
+                    it.state() == DictionaryInfo.State.CATCHING_UP
+                        || (it.state() == DictionaryInfo.State.HELD
+                            && it.version() < backup.head().version()))
+            .isPresent();
+    if (!catchesUp
+        && backup.laterErasures() != 0
+        && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
       throw new PermacodeException(
           Kind.EXISTS,
           "'%s' is an earlier try, which may have values that have since been erased from the backup. Drop it, and run this again."
               .formatted(name));
     }
+    long strings =
+        backup.strings()
+            - earlier
+                .filter(it -> it.state() == DictionaryInfo.State.HELD)
+                .map(DictionaryInfo::strings)
+                .orElse(0L);
     CompletableFuture<Boolean> over = new CompletableFuture<>();
     try {
-      return new RestoreRun(shardMap, backup, carrier.of(shardMap), over).run(watcher);
+      return new RestoreRun(shardMap, backup, carrier.of(shardMap), over).run(strings, watcher);
     } catch (PermacodeException e) {
       throw e.kind() == Kind.NOT_FOUND
           ? e
@@ -112,37 +176,93 @@ public final class RestoreRun {
     }
   }
 
-  private Summary run(Watcher watcher) {
-    long total = backup.strings() * shardMap.spec.replicas();
-    watcher.watch(() -> Math.min(total, copied.values().stream().mapToLong(it -> it).sum()), total);
+  private static void requireShards(Backup backup, String name, int actual, int wanted) {
+    int saved = backup.spec.shards();
+    if (actual != wanted) {
+      throw new PermacodeException(
+          Kind.EXISTS,
+          "'%s' has %d shards, and keeps them. For %d, restore under another name."
+              .formatted(name, actual, wanted));
+    } else if (wanted % saved != 0 || wanted > DictionarySpec.MAX_SHARDS) {
+      throw PermacodeException.invalid(
+          "The backup has %d shards, so '%s' needs a multiple of that, up to %d, and not %d."
+              .formatted(saved, name, DictionarySpec.MAX_SHARDS, wanted));
+    }
+  }
+
+  /** Into how many of the dictionary's shards each of the backup's falls. */
+  private int factor() {
+    return shardMap.spec.shards() / backup.spec.shards();
+  }
+
+  private Summary run(long strings, Watcher watcher) {
+    long total = strings * shardMap.spec.replicas();
+    watcher.watch(() -> Math.clamp(copiedSoFar(), 0, total), total);
     for (Reply.Restoring state = proceed(List.of()); !state.waitingFor().isEmpty(); ) {
       feedNewHolders();
-      List<byte[]> page = recordsAfter(state.version());
+      long before = state.version();
+      List<Unsent> page = pageAfter(before);
       if (page.isEmpty()) {
         pause(state);
-      } else {
-        stalled.restart();
       }
       state = proceed(page);
+      if (state.version() > before) {
+        stalled.restart();
+      } else if (!page.isEmpty()) {
+        pause(state);
+      }
     }
-    return Summary.of(shardMap.spec, backup.head(), backup.strings(), bytes.get());
+    return Summary.of(shardMap.spec, backup.head(), strings, bytes.get());
   }
 
-  private Reply.Restoring proceed(List<byte[]> records) {
-    return context.ask(new CatalogRequest.ContinueRestore(shardMap.spec.id(), records));
+  private long copiedSoFar() {
+    return copiedBefore.entrySet().stream()
+        .mapToLong(it -> copied.getOrDefault(it.getKey(), 0L) - it.getValue())
+        .sum();
   }
 
-  private List<byte[]> recordsAfter(long version) {
-    unsent = unsent.stream().dropWhile(it -> it.parent().version() < version).toList();
-    if (unsent.isEmpty() || unsent.getFirst().parent().version() != version) {
-      unsent = backup.versionsAfter(version);
+  private Reply.Restoring proceed(List<Unsent> page) {
+    return context.ask(
+        new CatalogRequest.ContinueRestore(
+            shardMap.spec.id(),
+            page.stream().map(Unsent::record).toList(),
+            Optional.of(backup.head()),
+            page.stream().flatMap(it -> Stream.ofNullable(it.split)).toList()));
+  }
+
+  private List<Unsent> pageAfter(long version) {
+    unsent = unsent.stream().dropWhile(it -> it.parent < version).toList();
+    if (unsent.isEmpty() || unsent.getFirst().parent != version) {
+      unsent = prepare(backup.versionsAfter(version));
     }
-    List<byte[]> page = new ArrayList<>();
-    for (int size = 0; page.size() < unsent.size() && size < PAGE_BYTES; ) {
-      page.add(Frame.encode(VersionRecord.class, unsent.get(page.size())));
-      size += page.getLast().length;
+    return firstOf(
+        unsent, it -> it.record.length + (it.split == null ? 0 : it.split.length), PAGE_BYTES);
+  }
+
+  private List<Unsent> prepare(List<VersionRecord> next) {
+    List<VersionRecord> some =
+        factor() == 1
+            ? next
+            : firstOf(next, it -> (long) it.shards().length * factor(), SEGMENTS_SPLIT_AT_ONCE);
+    List<VersionSplit> splits =
+        factor() == 1 ? List.of() : new Splitter(backup, shardMap.spec, scheduler).split(some);
+    return IntStream.range(0, some.size())
+        .mapToObj(
+            i ->
+                new Unsent(
+                    some.get(i).parent().version(),
+                    Frame.encode(VersionRecord.class, some.get(i)),
+                    splits.isEmpty() ? null : Frame.encode(VersionSplit.class, splits.get(i))))
+        .toList();
+  }
+
+  /** As many as it takes to reach the weight. */
+  private static <T> List<T> firstOf(List<T> all, ToLongFunction<T> weight, long enough) {
+    int count = 0;
+    for (long sum = 0; count < all.size() && sum < enough; count++) {
+      sum += weight.applyAsLong(all.get(count));
     }
-    return page;
+    return all.subList(0, count);
   }
 
   private void pause(Reply.Restoring state) {
@@ -170,13 +290,19 @@ public final class RestoreRun {
       for (Optional<Carrier.Delivery> next = Optional.empty(); !over.isDone(); ) {
         next =
             handOver(node, next)
-                .filter(it -> it.code() != 0)
-                .map(it -> backup.find(it.shard(), it.code()));
+                // A later restore may have taken over, and its versions are not this one's to give.
+                .filter(it -> it.code() != 0 && it.code() <= backup.head().size())
+                .map(this::find);
         next.ifPresent(it -> bytes.addAndGet(it.block().length()));
       }
     } catch (RuntimeException unreadable) {
       over.completeExceptionally(unreadable);
     }
+  }
+
+  private Carrier.Delivery find(Reply.Wanted wanted) {
+    Carrier.Delivery found = backup.find(wanted.shard() / factor(), wanted.code());
+    return factor() == 1 ? found : found.narrowedTo(wanted.shard());
   }
 
   private Optional<Reply.Wanted> handOver(int node, Optional<Carrier.Delivery> delivery) {
@@ -186,6 +312,7 @@ public final class RestoreRun {
     } else if (!Objects.equals(copied.put(node, next.get().copied()), next.get().copied())) {
       stalled.restart();
     }
+    next.ifPresent(it -> copiedBefore.putIfAbsent(node, it.copied()));
     return next;
   }
 }

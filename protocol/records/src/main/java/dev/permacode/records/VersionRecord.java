@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  * @param runs the run of each part whose strings were committed
  * @param shardDigests each listed shard's digest once it holds its new segment
  * @param lastListed for an import with gaps, the highest code that each shard's labels list
+ * @param keptDigest if it has been {@linkplain #split split}, the digest that it was committed with
  */
 public record VersionRecord(
     @Tag(1) Kind kind,
@@ -39,7 +40,8 @@ public record VersionRecord(
     @Tag(400) long[] lastListed,
     @Tag(600) long timeMillis,
     @Tag(601) String credential,
-    @Tag(401) Optional<ErasedPlaces> erased) {
+    @Tag(401) Optional<ErasedPlaces> erased,
+    @Tag(value = 833, since = 6) long keptDigest) {
 
   public enum Kind {
     @Tag(0)
@@ -79,7 +81,8 @@ public record VersionRecord(
         new long[0],
         word.timeMillis(),
         word.credential(),
-        Optional.empty());
+        Optional.empty(),
+        0);
   }
 
   public static VersionRecord erase(Head parent, Command.Erase word, long era) {
@@ -99,7 +102,31 @@ public record VersionRecord(
         new long[0],
         word.timeMillis(),
         word.credential(),
-        Optional.of(word.places()));
+        Optional.of(word.places()),
+        0);
+  }
+
+  /** The same version in more shards, which have these digests once they hold their segments. */
+  public VersionRecord split(VersionSplit into, long[] extendedDigests) {
+    return new VersionRecord(
+        kind,
+        parent,
+        loadId,
+        attempt,
+        runs,
+        rebase,
+        epoch,
+        into.shards(),
+        into.counts(),
+        extendedDigests,
+        era,
+        retired,
+        into.lastListed(),
+        timeMillis,
+        credential,
+        erased.map(
+            it -> new ErasedPlaces(into.erasedShards(), it.positions(), it.list(), it.term())),
+        version().digest());
   }
 
   /** When an erasure's bytes are to be gone. With no term, that is the time of its commit. */
@@ -109,10 +136,14 @@ public record VersionRecord(
 
   /** For one from outside the catalog. */
   public boolean fits(DictionarySpec spec) {
-    return counts.length == shards.length
-        && shardDigests.length == shards.length
+    return areSegments(shards, counts, shardDigests, spec)
         && retired >= 0
-        && retired < Lineage.CODE_LIMIT
+        && retired < Lineage.CODE_LIMIT;
+  }
+
+  static boolean areSegments(int[] shards, int[] counts, long[] digests, DictionarySpec spec) {
+    return counts.length == shards.length
+        && digests.length == shards.length
         && IntStream.range(0, shards.length)
             .allMatch(
                 i ->
@@ -142,7 +173,7 @@ public record VersionRecord(
         loadId,
         added,
         parent.size() + added + retired,
-        digest,
+        keptDigest != 0 ? keptDigest : digest,
         era,
         retired,
         kind.toKind(),

@@ -41,6 +41,10 @@ final class LimitCheck {
       case CatalogRequest.Resume it -> limits.requireDictionary(it.name());
       // It counts only under this name, and a retry finds no dictionary to ask about.
       case CatalogRequest.Drop it -> limits.requireDictionary(it.name());
+      case CatalogRequest.Replace it -> {
+        limits.requireDictionary(it.name());
+        require(it.copy());
+      }
       case CatalogRequest.Rename it -> {
         require(it.dictionary());
         limits.requireDictionary(it.name());

@@ -84,7 +84,11 @@ class BackupFolderTest extends ScriptedCluster {
     Backup backup = Backup.open(new MemoryLocation(durable, ""), OptionalLong.empty());
     return call(it ->
             RestoreRun.restore(
-                it, backup, IDS, 3, true, LocalCarrier.of(backup.location()), Watcher.NONE))
+                it,
+                backup,
+                new RestoreRun.Wish(IDS, 3, 0, true),
+                LocalCarrier.of(backup.location()),
+                Watcher.NONE))
         .size();
   }
 

@@ -366,7 +366,7 @@ class BackupTest extends ScriptedCluster {
   }
 
   @Test
-  void anUnfinishedRestoreNamesItsVersionOnceTheBackupHasALaterOne() {
+  void anUnfinishedRestoreGoesOnToALaterVersionAndNeverBack() {
     load(IDS, "apple");
     load(IDS, "banana");
     call(this::backUp);
@@ -374,8 +374,9 @@ class BackupTest extends ScriptedCluster {
     Backup earlier = Backup.open(new LocalFile(folder), OptionalLong.of(1));
     beginRestoreAndDie(earlier);
 
-    assertThat(failure(Kind.EXISTS, this::restoreNewest)).contains("--version 1");
-    assertThat(call(it -> restoreAs(it, IDS, OptionalLong.of(1))).size()).isEqualTo(1);
+    assertThat(call(this::restoreNewest).size()).isEqualTo(2);
+    assertThat(failure(Kind.EXISTS, it -> restoreAs(it, IDS, OptionalLong.of(1))))
+        .contains("can't go back");
   }
 
   @Test
@@ -407,7 +408,11 @@ class BackupTest extends ScriptedCluster {
         Kind.UNAVAILABLE,
         it ->
             RestoreRun.restore(
-                it, backup, IDS, 3, true, LocalCarrier.of(backup.location()), dying));
+                it,
+                backup,
+                new RestoreRun.Wish(IDS, 3, 0, true),
+                LocalCarrier.of(backup.location()),
+                dying));
   }
 
   @Test

@@ -85,9 +85,7 @@ class DatedErasuresTest extends OperatedCluster {
             RestoreRun.restore(
                 it,
                 Backup.open(folder, OptionalLong.empty()),
-                IDS,
-                3,
-                true,
+                new RestoreRun.Wish(IDS, 3, 0, true),
                 LocalCarrier.of(folder),
                 Watcher.NONE));
     call(it -> it.resume(IDS));

@@ -1,7 +1,12 @@
 package dev.permacode.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.Carrier;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
@@ -9,24 +14,33 @@ import dev.permacode.client.Import;
 import dev.permacode.client.Origin;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.BackupManifest;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessRecord;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's commands, for tests that mix them with lost history. */
@@ -56,6 +70,71 @@ abstract class OperatedCluster extends ScriptedCluster {
   Summary restoreBackup(Permacode client, String name) {
     Backup newest = Backup.open(new LocalFile(backup), OptionalLong.empty());
     return RestoreRun.restore(client, newest, name, 3, Watcher.NONE);
+  }
+
+  /** With 0 shards, as many as it has. */
+  Summary restoreBackup(Permacode client, String name, int shards, Watcher watcher) {
+    Location folder = new LocalFile(backup);
+    try (Backup newest = Backup.open(folder, OptionalLong.empty())) {
+      return RestoreRun.restore(
+          client,
+          newest,
+          new RestoreRun.Wish(name, 3, shards, false),
+          LocalCarrier.of(folder),
+          watcher);
+    }
+  }
+
+  /** Gives the catalog the backup's versions, and the nodes none of their strings. */
+  boolean restoreOnlyRecords(Permacode client, String name) {
+    Carrier.Maker dying =
+        shards ->
+            new Carrier() {
+              @Override
+              public List<BackupManifest.Part> copy(
+                  int run, List<Addition> additions, LongConsumer copied) {
+                throw new UnsupportedOperationException();
+              }
+
+              @Override
+              public List<BackupManifest.Part> rewrite(int run, List<Rewrite> parts) {
+                throw new UnsupportedOperationException();
+              }
+
+              @Override
+              public Optional<Reply.Wanted> feed(int node, Optional<Delivery> delivery) {
+                throw PermacodeException.unavailable("The backup is out of reach.");
+              }
+
+              @Override
+              public int feedsAtOnce() {
+                return 1;
+              }
+            };
+    Backup newest = Backup.open(new LocalFile(backup), OptionalLong.empty());
+    assertThatThrownBy(
+            () ->
+                RestoreRun.restore(
+                    client, newest, new RestoreRun.Wish(name, 3, 0, false), dying, Watcher.NONE))
+        .hasMessageContaining("out of reach");
+    return true;
+  }
+
+  /** Every string of the version by its code, with null for an erased one. */
+  static Map<Long, @Nullable String> contentsOf(Snapshot version) {
+    long[] codes = version.codes(0, version.count()).toArray();
+    Strings values = version.decode(new Codes(codes));
+    Map<Long, @Nullable String> all = new TreeMap<>();
+    IntStream.range(0, codes.length).forEach(row -> all.put(codes[row], values.text(row)));
+    Codes found = version.find(values);
+    assertThat(IntStream.range(0, codes.length))
+        .allMatch(row -> values.isNull(row) || found.get(row) == codes[row]);
+    return all;
+  }
+
+  static long loadMany(Permacode client, String name, String prefix, int count) {
+    List<String> rows = IntStream.range(0, count).mapToObj(row -> prefix + "-" + row).toList();
+    return client.dictionary(name).load(Strings.of(rows)).result().size();
   }
 
   static Import.Result importPair(Permacode client, String name, String value, long code) {

@@ -58,6 +58,7 @@ class PlantedBugTest {
             StoragePlants.ALL,
             LoadPlants.ALL,
             DictionaryPlants.ALL,
+            CopyPlants.ALL,
             JoinerPlants.ALL,
             CatalogPlants.ALL,
             LogPlants.ALL,

@@ -46,7 +46,7 @@ public final class Rights {
       LOAD  ONE     -       GATEWAY load get_or_assign
       LOAD  ONE     -       WORKER  Deliver WriteCodes Encode Assemble ReadOwn ChooseOwn FailOwn
       LOAD  ONE     decodes WORKER  Decode
-      ADMIN ONE     -       NODE    Create Alter Rename Drop PlanImport Erase CheckErased Resume
+      ADMIN ONE     -       NODE    Create Alter Rename Drop Replace HoldLoads PlanImport Erase CheckErased Resume
       ADMIN ONE     -       NODE    Verify ListFiles CheckFile
       ADMIN ONE     -       NODE    ReadRecords NoteBackup BeginRestore ContinueRestore Feed
       ADMIN ONE     -       WORKER  ReadPairs

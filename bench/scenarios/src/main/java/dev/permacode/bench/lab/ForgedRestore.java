@@ -118,7 +118,8 @@ public final class ForgedRestore {
               new long[0],
               System.currentTimeMillis(),
               "",
-              Optional.empty());
+              Optional.empty(),
+              0);
       head = record.version().head();
       return record;
     }

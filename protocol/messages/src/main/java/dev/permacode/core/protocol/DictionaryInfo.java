@@ -30,7 +30,7 @@ public record DictionaryInfo(
   public enum State {
     @Tag(0)
     OPEN,
-    /** Loads wait for a resume, after an import or a restore. */
+    /** Loads wait for a resume, after an import, a restore or a hold. */
     @Tag(1)
     HELD,
     /** It may have lost versions. */
@@ -38,11 +38,20 @@ public record DictionaryInfo(
     STOPPED,
     /** It can be neither read nor loaded until its restore has finished. */
     @Tag(3)
-    RESTORING;
+    RESTORING,
+
+    /** A restore is adding later versions. It serves the last that it had whole. */
+    @Tag(value = 832, since = 6)
+    CATCHING_UP;
+
+    /** Whether it waits for a restore to finish. */
+    public boolean isUnfinished() {
+      return this == RESTORING || this == CATCHING_UP;
+    }
 
     @Override
     public String toString() {
-      return name().toLowerCase(Locale.ROOT);
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 }

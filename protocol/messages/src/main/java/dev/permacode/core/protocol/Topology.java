@@ -30,6 +30,16 @@ public record Topology(
     this(cluster, revision, members, layouts, level, List.of());
   }
 
+  /**
+   * The cluster's other dictionary of the same origin: its copy in more shards, or its original.
+   */
+  public Optional<DictionarySpec> twinOf(DictionarySpec spec) {
+    return layouts.stream()
+        .map(Layout::spec)
+        .filter(it -> it.origin() == spec.origin() && it.id() != spec.id())
+        .findAny();
+  }
+
   /** Whether the operator who dropped its dictionary gave this version up. */
   public boolean isDropped(long dictionary, Head version) {
     return dropped.stream().anyMatch(it -> it.covers(dictionary, version));

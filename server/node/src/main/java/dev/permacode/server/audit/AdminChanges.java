@@ -34,6 +34,9 @@ final class AdminChanges {
           case CatalogRequest.Rename it ->
               new Asked("rename", about.apply(it.dictionary()).with("to", it.name()));
           case CatalogRequest.Drop it -> new Asked("drop", named(it.name()));
+          case CatalogRequest.Replace it ->
+              new Asked("replace", named(it.name()).with("with", names.apply(it.copy())));
+          case CatalogRequest.HoldLoads it -> new Asked("hold", about.apply(it.dictionary()));
           case CatalogRequest.PlanImport it ->
               new Asked("import", about.apply(it.dictionary()).with("values", it.plan().count()));
           case CatalogRequest.Erase it ->

@@ -50,7 +50,9 @@ final class CommandEffects {
       case Command.Rename rename -> state.topology = Topologies.rename(state.topology, rename);
       case Command.Drop drop -> drop(drop);
       case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.CatchUp catchUp -> catchUp(catchUp);
       case Command.AddVersions add -> addVersions(add);
+      case Command.Replace replace -> replace(replace);
       case Command.FinishRestore finish -> finishRestore(finish);
       case Command.NoteBackup note -> state.backups.put(note.backup().dictionary(), note.backup());
       case Command.Alter alter -> alter(alter);
@@ -107,8 +109,7 @@ final class CommandEffects {
   private void beginRestore(Command.BeginRestore begin) {
     DictionarySpec spec = begin.create().layout().spec();
     long id = spec.id();
-    if (!catalog.hasEverHad(id)
-        && state.topology.layouts().stream().noneMatch(it -> it.spec().origin() == spec.origin())) {
+    if (!catalog.hasEverHad(id) && catalog.copies().whyNotAdd(spec).isEmpty()) {
       create(begin.create());
       VersionLog log = state.log(id);
       log.rules.restoreThrough(begin.rules(), begin.target().version());
@@ -120,12 +121,33 @@ final class CommandEffects {
     }
   }
 
+  private void catchUp(Command.CatchUp word) {
+    long id = word.dictionary();
+    VersionLog log = state.log(id);
+    if (catalog.copies().whyNotCatchUp(id, word.from().toHead(), word.rules()).isEmpty()) {
+      log.rules.restoreThrough(word.rules(), word.target().version());
+      log.state =
+          log.state.catchUp(
+              new Hold(id, LostHistory.RESTORED),
+              StoredAlteredRule.of(catalog.alteredRule(id)),
+              log.head(),
+              word.target().toHead());
+      state.attempts.values().removeIf(open -> open.dictionary() == id);
+    }
+  }
+
+  /** Until its restore has finished, only that may change it. */
+  private boolean isCatchingUp(long dictionary) {
+    return catalog.state(dictionary).lastWhole().isPresent();
+  }
+
   private void addVersions(Command.AddVersions add) {
     VersionLog log = state.log(add.dictionary());
     long target = log.state.restoreTarget().map(Head::version).orElse(0L);
-    for (VersionRecord record : add.records()) {
+    for (int i = 0; i < add.records().size(); i++) {
+      VersionRecord record = add.records().get(i);
       if (log.head().version() < target && record.parent().toHead().equals(log.head())) {
-        log.append(record);
+        log.append(add.splits().isEmpty() ? record : log.split(record, add.splits().get(i)));
       }
     }
   }
@@ -134,9 +156,20 @@ final class CommandEffects {
     long id = finish.dictionary();
     VersionLog log = state.log(id);
     if (log.state.restoreTarget().equals(Optional.of(log.head()))
+        && finish.proved().stream().allMatch(it -> it.toHead().equals(log.head()))
         && state.topology.layout(id).epoch() == finish.epoch()) {
       log.rules.limitSurveyTo(log.count(log.head()));
       log.state = log.state.finishRestore();
+    }
+  }
+
+  private void replace(Command.Replace word) {
+    catalog.requireNamed(word.original(), word.name());
+    if (catalog.copies().whyNotReplace(word.original(), word.copy()).isEmpty()) {
+      int renames = state.topology.layout(word.copy()).spec().formerNames().size();
+      drop(new Command.Drop(word.original(), 0, true));
+      state.topology =
+          Topologies.rename(state.topology, new Command.Rename(word.copy(), renames, word.name()));
     }
   }
 
@@ -250,6 +283,7 @@ final class CommandEffects {
   private void holdLoads(Hold hold) {
     long id = hold.dictionary();
     if (catalog.has(id)
+        && !(isCatchingUp(id) && hold.plan().isPresent())
         && hold.plan().stream().allMatch(plan -> plan.parent().toHead().equals(catalog.head(id)))) {
       state.log(id).state = catalog.state(id).withHold(hold);
       state
@@ -299,7 +333,9 @@ final class CommandEffects {
     VersionLog log = state.log(resume.dictionary());
     Closure closure = log.state.closure().orElse(null);
     boolean endsHold = resume.endsHold() && log.state.isHeld();
-    if (closure == null
+    if (isCatchingUp(resume.dictionary())) {
+      return;
+    } else if (closure == null
         ? log.lineage().isResumedAfter(resume.after()) && !endsHold
         : resume.unlessStopped() || resume.after() < closure.highestCode()) {
       return;
@@ -355,6 +391,7 @@ final class CommandEffects {
     VersionLog log = state.log(set.dictionary());
     RuleState old = log.rules.now();
     if (old.revision() == set.revision()
+        && !isCatchingUp(set.dictionary())
         && set.checked().stream().allMatch(checked -> log.head().equals(checked.toHead()))) {
       log.rules.alter(
           log.head().version(),

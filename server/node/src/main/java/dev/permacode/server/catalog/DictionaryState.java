@@ -4,6 +4,8 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Hold;
 import dev.permacode.records.StoredAlteredRule;
+import dev.permacode.records.StoredHead;
+import dev.permacode.records.UnfinishedRestore;
 import java.util.Optional;
 
 /**
@@ -12,8 +14,9 @@ import java.util.Optional;
  * <pre>
  * create                    Open
  * restore begins            Restoring
- * finishRestore             Restoring → Restored
- * hold, for an import       Open → Held; the others take the new hold
+ * catchUp                   Restored → CatchingUp; the unfinished two take the new target
+ * finishRestore             Restoring or CatchingUp → Restored
+ * hold, or an import        Open → Held; the others take the new hold
  * endHold, by a resume      Held or Restored → Open
  * stop, after a loss        any → Stopped, which remembers the state that it covers
  * liftStop, by a resume     Stopped → that state
@@ -37,6 +40,10 @@ public sealed interface DictionaryState {
   /** It is a whole copy of a backup, and is held because its original may still give out codes. */
   record Restored(Hold held, StoredAlteredRule backupRule) implements Sound {}
 
+  /** It is being filled up to a later target, and meanwhile serves what it had whole. */
+  record CatchingUp(Hold held, StoredAlteredRule backupRule, Head whole, Head target)
+      implements Sound {}
+
   /** It may have lost versions, so it takes no loads and can't say which version is the latest. */
   record Stopped(Closure why, Sound covered) implements DictionaryState {}
 
@@ -45,16 +52,28 @@ public sealed interface DictionaryState {
       Optional<Closure> closure,
       Optional<Hold> hold,
       Optional<StoredAlteredRule> backupRule,
-      Optional<Head> target) {
+      Optional<UnfinishedRestore> restore) {
     Sound sound;
-    if (target.isPresent()) {
-      sound = new Restoring(hold.orElseThrow(), backupRule.orElseThrow(), target.get());
+    if (restore.isPresent()) {
+      sound =
+          unfinished(
+              hold.orElseThrow(),
+              backupRule.orElseThrow(),
+              restore.get().lastWhole().map(StoredHead::toHead),
+              restore.get().target().toHead());
     } else if (backupRule.isPresent()) {
       sound = new Restored(hold.orElseThrow(), backupRule.get());
     } else {
       sound = hold.<Sound>map(Held::new).orElseGet(Open::new);
     }
     return closure.isPresent() ? new Stopped(closure.get(), sound) : sound;
+  }
+
+  private static Sound unfinished(
+      Hold hold, StoredAlteredRule rule, Optional<Head> whole, Head target) {
+    return whole.isPresent()
+        ? new CatchingUp(hold, rule, whole.get(), target)
+        : new Restoring(hold, rule, target);
   }
 
   default boolean isStopped() {
@@ -66,8 +85,18 @@ public sealed interface DictionaryState {
     return hold().isPresent();
   }
 
+  /** Whether it waits for strings from a backup, for the first time or to catch up. */
   default boolean isRestoring() {
+    return restoreTarget().isPresent();
+  }
+
+  default boolean hasNeverBeenWhole() {
     return sound() instanceof Restoring;
+  }
+
+  /** While it catches up, the newest version that readers get. */
+  default Optional<Head> lastWhole() {
+    return sound() instanceof CatchingUp it ? Optional.of(it.whole()) : Optional.empty();
   }
 
   /** Whether it comes from a backup and has not been resumed, so that it gives out no new codes. */
@@ -85,6 +114,7 @@ public sealed interface DictionaryState {
       case Held it -> Optional.of(it.held());
       case Restoring it -> Optional.of(it.held());
       case Restored it -> Optional.of(it.held());
+      case CatchingUp it -> Optional.of(it.held());
     };
   }
 
@@ -94,16 +124,27 @@ public sealed interface DictionaryState {
       case Open _, Held _ -> Optional.empty();
       case Restoring it -> Optional.of(it.backupRule());
       case Restored it -> Optional.of(it.backupRule());
+      case CatchingUp it -> Optional.of(it.backupRule());
     };
   }
 
   default Optional<Head> restoreTarget() {
-    return sound() instanceof Restoring it ? Optional.of(it.target()) : Optional.empty();
+    return switch (sound()) {
+      case Open _, Held _, Restored _ -> Optional.empty();
+      case Restoring it -> Optional.of(it.target());
+      case CatchingUp it -> Optional.of(it.target());
+    };
+  }
+
+  /** For an unresumed restore that has this head. */
+  default DictionaryState catchUp(Hold hold, StoredAlteredRule rule, Head head, Head target) {
+    return becoming(
+        unfinished(hold, rule, isRestoring() ? lastWhole() : Optional.of(head), target));
   }
 
   default DictionaryState finishRestore() {
-    return sound() instanceof Restoring it
-        ? becoming(new Restored(it.held(), it.backupRule()))
+    return isRestoring()
+        ? becoming(new Restored(hold().orElseThrow(), restoredRule().orElseThrow()))
         : this;
   }
 
@@ -113,6 +154,7 @@ public sealed interface DictionaryState {
           case Open _, Held _ -> new Held(hold);
           case Restoring it -> new Restoring(hold, it.backupRule(), it.target());
           case Restored it -> new Restored(hold, it.backupRule());
+          case CatchingUp it -> new CatchingUp(hold, it.backupRule(), it.whole(), it.target());
         });
   }
 

@@ -100,13 +100,23 @@ public final class Facts {
   }
 
   private DictionaryInfo.State stateOf(long dictionary) {
-    return switch (catalog.state(dictionary)) {
-      case DictionaryState.Open _ -> DictionaryInfo.State.OPEN;
-      case DictionaryState.Held _, DictionaryState.Restored _ -> DictionaryInfo.State.HELD;
-      case DictionaryState.Restoring _ -> DictionaryInfo.State.RESTORING;
-      case DictionaryState.Stopped it ->
-          it.isRestoring() ? DictionaryInfo.State.RESTORING : DictionaryInfo.State.STOPPED;
-    };
+    DictionaryState state = catalog.state(dictionary);
+    if (state.isRestoring()) {
+      return state.hasNeverBeenWhole()
+          ? DictionaryInfo.State.RESTORING
+          : DictionaryInfo.State.CATCHING_UP;
+    } else if (state.isStopped()) {
+      return DictionaryInfo.State.STOPPED;
+    }
+    return state.isHeld() ? DictionaryInfo.State.HELD : DictionaryInfo.State.OPEN;
+  }
+
+  /** A restore has the records of its versions before it has their strings. */
+  private void refuseUnlessWhole(long dictionary, long version) {
+    DictionaryState state = catalog.state(dictionary);
+    if (state.isRestoring() && state.lastWhole().filter(it -> it.version() >= version).isEmpty()) {
+      throw catalog.unfinishedRestore(dictionary);
+    }
   }
 
   /** The newest version, or none while it is empty. A catalog that lost history can't tell. */
@@ -115,15 +125,15 @@ public final class Facts {
     return catalog.read(
         dictionary,
         log -> {
-          catalog.refuseIfRestoring(dictionary);
+          long head = log.served().version();
+          refuseUnlessWhole(dictionary, head);
           if (!evenIfStopped) {
             catalog.refuseIfClosed(dictionary);
           }
-          long head = log.head().version();
           List<Version> newest = head == 0 ? List.of() : List.of(log.read(head).version());
           return new Reply.Versions(
               newest,
-              log.lineage(),
+              log.lineage().through(log.served()),
               log.rules.now(),
               catalog.state(dictionary).isStopped(),
               catalog.state(dictionary).isHeld());
@@ -145,7 +155,7 @@ public final class Facts {
 
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
     catalog.requireNamed(request.dictionary(), request.name());
-    catalog.refuseIfRestoring(request.dictionary());
+    refuseUnlessWhole(request.dictionary(), request.to());
     List<Version> versions = new ArrayList<>();
     int bytes = 0;
     for (long version = request.from();

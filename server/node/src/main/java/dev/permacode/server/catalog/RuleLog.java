@@ -38,6 +38,12 @@ final class RuleLog {
     this.hasErasures = hasErasures;
   }
 
+  static RuleLog of(RuleRecord saved) {
+    RuleLog log = new RuleLog(() -> false);
+    log.restore(saved);
+    return log;
+  }
+
   RuleState now() {
     return new RuleState(
         rules.lastEntry().getValue(), revision, spellings, surveyed, hasErasures.getAsBoolean());
@@ -71,8 +77,13 @@ final class RuleLog {
     return Digests.fold(0, options.chars().asLongStream().toArray());
   }
 
+  /** Whether it neither has a rule that some history had, nor has gone on from it. */
+  boolean lacks(AlteredRule seen) {
+    return !seen.options().equals(options) && (seen.number() >= number || hadAnotherAt(seen));
+  }
+
   /** Each history counts its own alters, so a lower number need not be an earlier rule. */
-  boolean hadAnotherAt(AlteredRule seen) {
+  private boolean hadAnotherAt(AlteredRule seen) {
     long back = number - seen.number();
     return back > 0
         && back <= earlier.length
@@ -144,7 +155,12 @@ final class RuleLog {
 
   /** Later rules hold from that version on, since under an older one an id could get two codes. */
   void restoreThrough(RuleRecord saved, long version) {
+    long erasedBefore = erasedMillis;
+    rules.clear();
+    spellings = Spellings.NONE;
+    surveyed = 0;
     restore(saved);
+    erasedMillis = Math.max(erasedMillis, erasedBefore);
     Rule newest = now().rule();
     if (rules.lastKey() > version) {
       rules.tailMap(version).clear();

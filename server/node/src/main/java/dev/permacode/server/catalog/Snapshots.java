@@ -124,7 +124,12 @@ final class Snapshots {
                         .getValue()
                         .state
                         .restoreTarget()
-                        .map(target -> new UnfinishedRestore(it.getKey(), StoredHead.of(target)))
+                        .map(
+                            target ->
+                                new UnfinishedRestore(
+                                    it.getKey(),
+                                    StoredHead.of(target),
+                                    it.getValue().state.lastWhole().map(StoredHead::of)))
                         .stream())
             .toList(),
         List.copyOf(state.backups.values()),
@@ -195,10 +200,7 @@ final class Snapshots {
         saved.closures().stream().filter(it -> it.dictionary() == id).findAny(),
         saved.holds().stream().filter(it -> it.dictionary() == id).findAny(),
         saved.rules().isEmpty() ? Optional.empty() : saved.rules().get(index).restored(),
-        saved.restores().stream()
-            .filter(it -> it.dictionary() == id)
-            .findAny()
-            .map(it -> it.target().toHead()));
+        saved.restores().stream().filter(it -> it.dictionary() == id).findAny());
   }
 
   private static void writeFrame(DataOutputStream out, byte[] frame) throws IOException {

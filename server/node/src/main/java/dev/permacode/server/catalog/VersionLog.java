@@ -17,6 +17,7 @@ import dev.permacode.records.Hold;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.SealedVersions;
 import dev.permacode.records.VersionRecord;
+import dev.permacode.records.VersionSplit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,6 +109,11 @@ final class VersionLog {
     return lineage.head();
   }
 
+  /** The newest version that readers get. */
+  Head served() {
+    return state.lastWhole().orElse(head());
+  }
+
   long changedMillis() {
     return changedMillis;
   }
@@ -149,16 +155,7 @@ final class VersionLog {
 
   /** Adds the version that the commit makes of the head. */
   void append(Command.Commit commit, Attempt attempt, Optional<Hold.Plan> plan) {
-    long[] extended = new long[commit.shards().length];
-    long firstCode = commit.parent().size() + 1;
-    for (int i = 0; i < extended.length; firstCode += commit.counts()[i++]) {
-      extended[i] =
-          Digests.extendShard(
-              shardDigests[commit.shards()[i]],
-              firstCode,
-              commit.counts()[i],
-              commit.segmentDigests()[i]);
-    }
+    long[] extended = extended(commit.shards(), commit.counts(), commit.segmentDigests());
     append(
         new VersionRecord(
             plan.isPresent() ? VersionRecord.Kind.IMPORT : VersionRecord.Kind.LOAD,
@@ -176,11 +173,28 @@ final class VersionLog {
             plan.map(Hold.Plan::lastListed).orElse(new long[0]),
             commit.timeMillis(),
             attempt.credential(),
-            Optional.empty()));
+            Optional.empty(),
+            0));
     rules.mostlyKnownLoads = commit.values().mostlyKnownLoads();
     if (commit.values().spelled()) {
       rules.survey(count(commit.parent()), count(head()), commit.values().spellings());
     }
+  }
+
+  /** The digests that these shards would have if the next version gave them these segments. */
+  private long[] extended(int[] shards, int[] counts, long[] segmentDigests) {
+    long[] extended = new long[shards.length];
+    long firstCode = head().size() + 1;
+    for (int i = 0; i < extended.length; firstCode += counts[i++]) {
+      extended[i] =
+          Digests.extendShard(shardDigests[shards[i]], firstCode, counts[i], segmentDigests[i]);
+    }
+    return extended;
+  }
+
+  /** The next version, from a backup that has fewer shards. */
+  VersionRecord split(VersionRecord next, VersionSplit into) {
+    return next.split(into, extended(into.shards(), into.counts(), into.segmentDigests()));
   }
 
   void append(Command.Resume word) {

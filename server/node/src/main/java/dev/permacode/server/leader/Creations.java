@@ -17,12 +17,16 @@ import java.util.function.Function;
 final class Creations {
   private static final int MAX_DICTIONARIES = 4096;
 
+  /** The heap of a node that has 16 GiB in all. */
+  private static final long LARGE_HEAP = 4L << 30;
+
   private final Office office;
   private final Catalog catalog;
   private final Pulses pulses;
   private final WitnessKeeper witness;
   private final Outages outages;
   private final ShardRoom shardRoom;
+  private final long memoryBytes;
 
   Creations(
       Office office, Pulses pulses, WitnessKeeper witness, Outages outages, long memoryBytes) {
@@ -31,6 +35,7 @@ final class Creations {
     this.pulses = pulses;
     this.witness = witness;
     this.outages = outages;
+    this.memoryBytes = memoryBytes;
     this.shardRoom = new ShardRoom(office, pulses, memoryBytes);
   }
 
@@ -69,7 +74,9 @@ final class Creations {
       DictionarySpec spec =
           wanted.shards() > 0
               ? wanted
-              : wanted.withShards(Placer.defaultShards(Math.max(members.size(), eligible.size())));
+              : wanted.withShards(
+                  Placer.defaultShards(
+                      Math.max(members.size(), eligible.size()), areLargeMachines(members)));
       Layout layout = Placer.initial(spec, members);
       boolean startsStopped =
           lacksWitness
@@ -86,6 +93,12 @@ final class Creations {
       throw NameChanges.taken(wanted.name());
     }
     Proposed.run(() -> witness.requireRecordOf(wanted.id()));
+  }
+
+  /** This node's memory stands for the others'. Nodes that share a host are only a trial. */
+  private boolean areLargeMachines(List<Member> members) {
+    return memoryBytes >= LARGE_HEAP
+        && members.stream().map(it -> it.address().host()).distinct().count() > 1;
   }
 
   /** If no other dictionary can be resumed, the operator's word is given on the new one. */

@@ -418,7 +418,7 @@ public final class ErasureKeeper {
 
   private boolean hasWork(DictionarySpec spec, ErasureFiles.Listing listing) {
     synchronized (catalog) {
-      if (!catalog.has(spec.id()) || catalog.state(spec.id()).isRestoring()) {
+      if (!catalog.has(spec.id()) || catalog.state(spec.id()).hasNeverBeenWhole()) {
         return false;
       }
       Set<Long> lacked = lacked(spec, listing);
@@ -426,7 +426,7 @@ public final class ErasureKeeper {
       return !(mayCommit(spec.id())
               ? lacked.isEmpty()
               : catalog.lackedLists(spec.id()).containsAll(lacked))
-          || !isListed(spec, listing);
+          || (!catalog.state(spec.id()).isRestoring() && !isListed(spec, listing));
     }
   }
 
@@ -469,7 +469,7 @@ public final class ErasureKeeper {
 
   private Optional<String> whyUnknown(DictionarySpec spec, ErasureFiles.Listing listing) {
     synchronized (catalog) {
-      if (!catalog.has(spec.id()) || catalog.state(spec.id()).isRestoring()) {
+      if (!catalog.has(spec.id()) || catalog.state(spec.id()).hasNeverBeenWhole()) {
         return Optional.empty();
       } else if (!listing.lists(spec.origin()).containsAll(lacked(spec, listing))) {
         return Optional.of(
@@ -578,7 +578,9 @@ public final class ErasureKeeper {
     if (!catalog.lackedLists(dictionary).containsAll(lacked)) {
       office.propose(new Command.NoteLists(dictionary, toArray(lacked), new long[0]));
     }
-    writeLists(spec, listing);
+    if (!catalog.state(dictionary).isRestoring()) {
+      writeLists(spec, listing);
+    }
     for (long id : mayCommit(dictionary) ? lacked : Set.<Long>of()) {
       new Hearing(office, pulses).awaitSightings();
       requireCurrentCatalog(dictionary);

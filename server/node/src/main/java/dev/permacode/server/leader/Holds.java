@@ -1,6 +1,7 @@
 package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ImportPlan;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Version;
@@ -9,12 +10,35 @@ import dev.permacode.records.Hold;
 import dev.permacode.server.catalog.Catalog;
 import java.util.Optional;
 
-/** Holds a dictionary's loads for an import, and tells writers why they can't begin. */
+/**
+ * Holds a dictionary's loads, for an import or on an operator's word, and tells writers why they
+ * can't begin.
+ */
 final class Holds {
   static final String IMPORTED =
       "Codes were imported, and the old system may have given more since.";
 
+  private static final String ON_REQUEST =
+      "An operator has run 'permacode hold', so that a copy can take over.";
+
   private Holds() {}
+
+  /** A hold that it has already stays as it is. */
+  static void begin(Office office, CatalogRequest.HoldLoads request) {
+    Catalog catalog = office.catalog;
+    long dictionary = request.dictionary();
+    office.barrier();
+    catalog.refuseIfClosed(dictionary);
+    if (catalog.state(dictionary).isHeld()) {
+      return;
+    } else if (catalog.lineage(dictionary).resumptions().stream()
+        .anyMatch(it -> it.version() > request.version())) {
+      throw PermacodeException.invalid(
+          "'%s' has been resumed meanwhile, and is not held."
+              .formatted(nameOf(catalog, dictionary)));
+    }
+    office.proposeChange(new Command.HoldLoads(new Hold(dictionary, ON_REQUEST)));
+  }
 
   static void plan(Office office, long dictionary, ImportPlan plan) {
     if (plan.count() < 1
@@ -27,6 +51,7 @@ final class Holds {
     Catalog catalog = office.catalog;
     office.barrier();
     catalog.refuseIfClosed(dictionary);
+    catalog.copies().refuseIfBesideATwin(catalog.topology().layout(dictionary).spec());
     String reason = catalog.state(dictionary).hold().map(Hold::reason).orElse(IMPORTED);
     office.proposeChange(
         new Command.HoldLoads(new Hold(dictionary, reason, Optional.of(Hold.Plan.of(plan)))));

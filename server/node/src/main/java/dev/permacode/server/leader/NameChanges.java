@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import java.util.Optional;
 
 /** Renames and drops dictionaries. A request that has had its effect may come again. */
 final class NameChanges {
@@ -54,7 +55,7 @@ final class NameChanges {
     long id = request.dictionary();
     office.barrier();
     // Nobody has used an unfinished restore, and it can't take the word on a missing witness.
-    boolean isUnused = catalog.state(id).isRestoring();
+    boolean isUnused = catalog.state(id).hasNeverBeenWhole();
     if (!isUnused || !witness.checkIfMissing()) {
       awaitCurrentCatalog();
     }
@@ -67,6 +68,37 @@ final class NameChanges {
         && catalog.topology().dropped().stream()
             .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
       Proposed.run(witness::requireRecordOfDrops);
+    }
+  }
+
+  /** The original's strings are deleted, so {@code requireWhole} must first find the copy's. */
+  void replace(CatalogRequest.Replace request, Runnable requireWhole) {
+    long copy = request.copy();
+    awaitCurrentCatalog();
+    if (!isNamed(copy, request.name())) {
+      catalog.requireNamed(request.original(), request.name());
+      refuseUnlessReplaceable(request);
+      requireWhole.run();
+      office.proposeChange(new Command.Replace(request.original(), request.name(), copy));
+      pulses.hurry();
+    }
+    if (!isNamed(copy, request.name())) {
+      refuseUnlessReplaceable(request);
+      throw PermacodeException.unavailable("One of the two has just changed.");
+    }
+    Proposed.run(witness::requireRecordOfDrops);
+    Proposed.run(() -> witness.requireRecordOf(copy));
+  }
+
+  private void refuseUnlessReplaceable(CatalogRequest.Replace request) {
+    Optional<String> why = catalog.copies().whyNotReplace(request.original(), request.copy());
+    if (why.isPresent()) {
+      throw PermacodeException.invalid(
+          "'%s' can't replace '%s'. %s"
+              .formatted(
+                  catalog.topology().layout(request.copy()).spec().name(),
+                  request.name(),
+                  why.get()));
     }
   }
 

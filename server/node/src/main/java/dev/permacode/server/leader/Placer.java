@@ -41,9 +41,12 @@ final class Placer {
     this.share = Math.ceilDiv(present.holders().length, ring.ids().length);
   }
 
-  /** Enough shards to spread over ten times as many nodes, unless the cluster is huge. */
-  static int defaultShards(int nodes) {
-    return Math.clamp(Integer.highestOneBit(32 * nodes - 1), 256, 8192);
+  /**
+   * Enough shards to spread over ten times as many nodes, unless the cluster is huge. Large
+   * machines get enough for a few hundred, since they hardly notice the cost.
+   */
+  static int defaultShards(int nodes, boolean areLargeMachines) {
+    return Math.clamp(Integer.highestOneBit(32 * nodes - 1), areLargeMachines ? 1024 : 256, 8192);
   }
 
   static Layout initial(DictionarySpec spec, List<Member> members) {

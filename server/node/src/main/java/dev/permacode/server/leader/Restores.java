@@ -15,6 +15,7 @@ import dev.permacode.records.Frame;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.VersionRecord;
+import dev.permacode.records.VersionSplit;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.legacy.DatedErasures;
 import java.util.Arrays;
@@ -28,7 +29,8 @@ import java.util.stream.IntStream;
 
 /**
  * A restore never takes the catalog back. It adds a dictionary with the backup's version records,
- * whose replicas are then behind, and are repaired from the backup.
+ * whose replicas are then behind, and are repaired from the backup. Until that dictionary is
+ * resumed, another restore adds later versions to it in the same way.
  */
 final class Restores {
   private final Office office;
@@ -41,45 +43,89 @@ final class Restores {
     this.pulses = pulses;
   }
 
-  /** Whether an earlier try has made this very dictionary, and nobody has resumed it since. */
-  boolean hasBegun(CatalogRequest.BeginRestore request) {
-    Optional<Long> earlier =
-        catalog
-            .layout(request.spec().name())
-            .map(Layout::spec)
-            .filter(it -> it.isRestored() && it.origin() == request.spec().origin())
-            .map(DictionarySpec::id)
-            .filter(id -> catalog.state(id).isUnresumedRestore());
-    Optional<Head> target = earlier.flatMap(id -> catalog.state(id).restoreTarget());
-    if (target.isPresent() && target.get().version() != request.target().version()) {
-      throw new PermacodeException(
-          Kind.EXISTS,
-          "'%1$s' is an unfinished restore of version %2$d. Carry on with --version %2$d, or drop it first."
-              .formatted(request.spec().name(), target.get().version()));
+  /**
+   * The dictionary that an earlier restore made under this name, if nobody has resumed it since.
+   */
+  Optional<DictionarySpec> earlier(CatalogRequest.BeginRestore request) {
+    return catalog
+        .layout(request.spec().name())
+        .map(Layout::spec)
+        .filter(
+            it ->
+                it.origin() == request.spec().origin()
+                    && catalog.state(it.id()).isUnresumedRestore());
+  }
+
+  /** Whether it has the request's target and rules already. */
+  boolean isAimedAt(DictionarySpec copy, CatalogRequest.BeginRestore request) {
+    return targetOf(copy.id()).equals(request.target())
+        && catalog.copies().hasRules(copy.id(), rulesIn(request));
+  }
+
+  private Head targetOf(long dictionary) {
+    synchronized (catalog) {
+      return catalog.state(dictionary).restoreTarget().orElse(catalog.head(dictionary));
     }
-    return target.or(() -> earlier.map(catalog::head)).equals(Optional.of(request.target()));
   }
 
   Command begin(CatalogRequest.BeginRestore request, Layout layout, long newestErasure) {
-    for (Layout other : catalog.topology().layouts()) {
-      if (other.spec().origin() == layout.spec().origin()
-          && other.spec().id() != layout.spec().id()) {
-        throw new PermacodeException(
-            Kind.EXISTS,
-            "The cluster has this dictionary already, as '%s'. Two would give the same codes to different strings, so drop it first."
-                .formatted(other.spec().name()));
-      }
+    Optional<String> why = catalog.copies().whyNotAdd(layout.spec());
+    if (why.isPresent()) {
+      throw new PermacodeException(Kind.EXISTS, why.get());
     }
+    return new Command.BeginRestore(
+        new Command.Create(layout),
+        StoredHead.of(request.target()),
+        rulesToRestore(request, newestErasure));
+  }
+
+  void catchUp(DictionarySpec copy, CatalogRequest.BeginRestore request, long newestErasure) {
+    Head head = catalog.head(copy.id());
+    if (head.version() > request.target().version()) {
+      throw new PermacodeException(
+          Kind.EXISTS,
+          "'%s' has version %d already, so it can't go back to %d. Restore a later one, or drop it first."
+              .formatted(copy.name(), head.version(), request.target().version()));
+    }
+    Head from =
+        request
+            .from()
+            .filter(it -> it.version() == head.version())
+            .orElseThrow(() -> overtaken(copy));
+    RuleRecord rules = rulesToRestore(request, newestErasure);
+    Optional<String> why = catalog.copies().whyNotCatchUp(copy.id(), from, rules);
+    if (why.isPresent()) {
+      throw new PermacodeException(
+          Kind.EXISTS,
+          "'%s' can't catch up with this backup. %s To restore the backup afresh, drop it first."
+              .formatted(copy.name(), why.get()));
+    }
+    office.proposeChange(
+        new Command.CatchUp(
+            copy.id(), StoredHead.of(from), StoredHead.of(request.target()), rules));
+    pulses.hurry();
+    if (!isAimedAt(copy, request)) {
+      throw overtaken(copy);
+    }
+  }
+
+  private static PermacodeException overtaken(DictionarySpec copy) {
+    return new PermacodeException(
+        Kind.EXISTS, "Another command has changed '%s' meanwhile.".formatted(copy.name()));
+  }
+
+  private RuleRecord rulesToRestore(CatalogRequest.BeginRestore request, long newestErasure) {
+    return DatedErasures.rulesToRestore(request, rulesIn(request), newestErasure)
+        .withSpellings(Spellings::sealed);
+  }
+
+  private RuleRecord rulesIn(CatalogRequest.BeginRestore request) {
     RuleRecord rules = Frame.decode(RuleRecord.class, request.rules(), "The backup's rule");
     // What can't be read must not reach the log.
     FormatLevel.requireAllowed(RuleRecord.class, rules, catalog.topology().level());
     rules.terms().forEach(term -> term.rule().toRule());
 
-    return new Command.BeginRestore(
-        new Command.Create(layout),
-        StoredHead.of(request.target()),
-        DatedErasures.rulesToRestore(request, rules, newestErasure)
-            .withSpellings(Spellings::sealed));
+    return rules;
   }
 
   Reply.Restoring proceed(CatalogRequest.ContinueRestore request) {
@@ -87,17 +133,19 @@ final class Restores {
     office.barrier();
     Layout layout = catalog.topology().layout(id);
     String waitingFor = "The catalog lacks some of its versions.";
-    if (!request.versions().isEmpty()) {
-      office.propose(
-          new Command.AddVersions(
-              id, request.versions().stream().map(frame -> read(frame, layout.spec())).toList()));
+    if (request.target().filter(it -> !it.equals(targetOf(id))).isPresent()) {
+      throw overtaken(layout.spec());
+    } else if (!request.versions().isEmpty()) {
+      office.propose(read(request, layout.spec()));
       pulses.hurry();
     } else if (catalog.state(id).restoreTarget().stream().allMatch(catalog.head(id)::equals)) {
       // Even if an earlier try has finished, since its strings may have been lost.
-      List<String> behind = nodesBehind(layout, catalog.head(id));
+      Head head = catalog.head(id);
+      List<String> behind = nodesBehind(layout, head);
       if (behind.isEmpty() && catalog.state(id).isRestoring()) {
         Holds.takeOverFromBackup(office, id);
-        office.proposeChange(new Command.FinishRestore(id, layout.epoch()));
+        office.proposeChange(
+            new Command.FinishRestore(id, layout.epoch(), Optional.of(StoredHead.of(head))));
         pulses.hurry();
       }
       boolean isWhole = behind.isEmpty() && !catalog.state(id).isRestoring();
@@ -109,12 +157,31 @@ final class Restores {
     return new Reply.Restoring(catalog.head(id).version(), waitingFor);
   }
 
-  private static VersionRecord read(byte[] frame, DictionarySpec spec) {
-    VersionRecord record = Frame.decode(VersionRecord.class, frame, "A version of the backup");
-    if (!record.fits(spec)) {
+  private static Command read(CatalogRequest.ContinueRestore request, DictionarySpec spec) {
+    List<VersionRecord> records = decode(VersionRecord.class, request.versions());
+    List<VersionSplit> splits = decode(VersionSplit.class, request.splits());
+    if (!records.stream().allMatch(it -> it.fits(spec))
+        || !(splits.isEmpty() || splits.size() == records.size())
+        || !IntStream.range(0, splits.size())
+            .allMatch(i -> splits.get(i).fits(records.get(i), spec))) {
       throw PermacodeException.invalid("A version of the backup does not fit its dictionary.");
     }
-    return record;
+    return new Command.AddVersions(spec.id(), records, splits);
+  }
+
+  private static <T> List<T> decode(Class<T> type, List<byte[]> frames) {
+    return frames.stream().map(it -> Frame.decode(type, it, "A version of the backup")).toList();
+  }
+
+  /** Refuses unless the dictionary's nodes have all of its strings. */
+  void requireWhole(long dictionary) {
+    Layout layout = catalog.topology().layout(dictionary);
+    List<String> behind = nodesBehind(layout, catalog.head(dictionary));
+    if (!behind.isEmpty()) {
+      throw PermacodeException.invalid(
+          "These nodes lack some strings of '%s': %s. See 'permacode status'."
+              .formatted(layout.spec().name(), StatusReport.names(behind)));
+    }
   }
 
   /** Each shard needs a majority, and also waits for any holder that nothing ails. */

@@ -88,6 +88,9 @@ final class Resumptions {
       catalog.refuseIfClosed(dictionary);
       return Reply.Resumed.as(newest(layout.spec(), before.head()));
     }
+    if (endsHold) {
+      catalog.copies().refuseIfBesideATwin(layout.spec());
+    }
     if (meaning != ResumeMeaning.REPEAT) {
       long highest =
           Math.max(
@@ -97,7 +100,12 @@ final class Resumptions {
       boolean staysAFreshRestore =
           meaning == ResumeMeaning.GIVES_UP_LOSS && state.isUnresumedRestore();
       LostHistory.requireAbove(
-          Math.max(highest, staysAFreshRestore ? 0 : elsewhere.highestCode()),
+          Math.max(
+              highest,
+              staysAFreshRestore
+                  ? 0
+                  : Math.max(
+                      elsewhere.highestCode(), catalog.copies().highestCodeOfTwin(layout.spec()))),
           request.name(),
           after);
       LostHistory.requireSizeCovered(request, layout.spec(), before.head());
@@ -142,6 +150,13 @@ final class Resumptions {
               endsHold));
       pulses.hurry();
       awaitNodes(dictionary);
+      if (state.isUnresumedRestore()
+          && !catalog.state(dictionary).isStopped()
+          && (endsHold
+              ? catalog.state(dictionary).isUnresumedRestore()
+              : !catalog.lineage(dictionary).isResumedAfter(after))) {
+        throw PermacodeException.unavailable("A restore has just begun to add versions.");
+      }
     }
     if (catalog.state(dictionary).isStopped()) {
       throw PermacodeException.unavailable("A node has just told of more that is lost.");

@@ -7,10 +7,13 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Hold;
 import dev.permacode.records.StoredAlteredRule;
+import dev.permacode.records.StoredHead;
+import dev.permacode.records.UnfinishedRestore;
 import dev.permacode.server.catalog.DictionaryState.Held;
 import dev.permacode.server.catalog.DictionaryState.Open;
 import dev.permacode.server.catalog.DictionaryState.Restored;
 import dev.permacode.server.catalog.DictionaryState.Restoring;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +26,12 @@ class DictionaryStateTest {
   private static final DictionaryState RESTORING = new Restoring(HOLD, RULE, new Head(3, 7, 11, 1));
 
   static Stream<DictionaryState> soundStates() {
-    return Stream.of(new Open(), new Held(HOLD), RESTORING, new Restored(HOLD, RULE));
+    return Stream.of(
+        new Open(),
+        new Held(HOLD),
+        RESTORING,
+        new Restored(HOLD, RULE),
+        new DictionaryState.CatchingUp(HOLD, RULE, new Head(1, 1, 1), new Head(2, 2, 2)));
   }
 
   @ParameterizedTest
@@ -46,7 +54,13 @@ class DictionaryStateTest {
   @MethodSource("soundStates")
   void aStateIsRebuiltFromTheParts(DictionaryState state) {
     for (DictionaryState it : new DictionaryState[] {state, state.stop(LOSS)}) {
-      assertThat(DictionaryState.of(it.closure(), it.hold(), it.restoredRule(), it.restoreTarget()))
+      Optional<UnfinishedRestore> restore =
+          it.restoreTarget()
+              .map(
+                  target ->
+                      new UnfinishedRestore(
+                          1, StoredHead.of(target), it.lastWhole().map(StoredHead::of)));
+      assertThat(DictionaryState.of(it.closure(), it.hold(), it.restoredRule(), restore))
           .isEqualTo(it);
     }
   }

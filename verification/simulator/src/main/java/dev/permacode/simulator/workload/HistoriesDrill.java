@@ -2,6 +2,7 @@ package dev.permacode.simulator.workload;
 
 import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.ClientOptions;
@@ -41,10 +42,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * An operator loads, alters, erases, imports, renames, drops, backs up and restores at random,
- * while nodes lose power, voters fence, and every disk goes back to any earlier snapshot, of any
- * history. Each resume names the least code that passes, so only the witness stands in the way of a
- * second one. No erased value may decode, whatever is restored, and no other may be hidden.
+ * An operator loads, alters, erases, imports, renames, drops, backs up, restores, catches up and
+ * grows at random, while nodes lose power, voters fence, and every disk goes back to any earlier
+ * snapshot, of any history. Each resume names the least code that passes, so only the witness
+ * stands in the way of a second one. No erased value may decode, whatever is restored, and no other
+ * may be hidden.
  */
 public final class HistoriesDrill {
   private static final List<String> NAMES = List.of("a", "b");
@@ -172,7 +174,12 @@ public final class HistoriesDrill {
     all.forEach(told::checkState);
     for (DictionaryInfo each : all) {
       try {
-        decodeAll(client.dictionary(each.name()).at(each.version()), each);
+        Dictionary dictionary = client.dictionary(each.name());
+        decodeAll(
+            each.state() == DictionaryInfo.State.CATCHING_UP
+                ? dictionary.latest()
+                : dictionary.at(each.version()),
+            each);
       } catch (PermacodeException refused) {
         Recollection.require(refused.kind() != Kind.INTERNAL, refused.getMessage());
       }
@@ -200,9 +207,19 @@ public final class HistoriesDrill {
       case ERASE -> erase(client, it);
       case IMPORT -> importLaterCodes(client, it);
       case BACK_UP -> backUp(client, it);
+      case HOLD -> client.hold(name);
+      case CATCH_UP -> {
+        List<Saved> own =
+            backups.stream().filter(each -> each.identity().equals(it.identity())).toList();
+        if (!own.isEmpty()) {
+          restore(client, chance.oneIn(2) ? own.getLast() : chance.pick(own), name, 0);
+        }
+      }
+      case GROW -> grow(client, it, all);
+      case REPLACE -> replace(client, it, all);
       case RENAME -> {
         told.noteRename(it);
-        client.rename(name, NAMES.get(1 - NAMES.indexOf(name)));
+        client.rename(name, otherThan(name));
       }
       case DROP -> {
         if (chance.oneIn(2) && it.state() != DictionaryInfo.State.RESTORING) {
@@ -221,6 +238,10 @@ public final class HistoriesDrill {
     ERASE,
     IMPORT,
     BACK_UP,
+    HOLD,
+    CATCH_UP,
+    GROW,
+    REPLACE,
     RENAME,
     DROP
   }
@@ -233,10 +254,49 @@ public final class HistoriesDrill {
     } else {
       int chosen = chance.below(backups.size());
       cluster.world.log("operator", () -> "restores backup " + chosen + " as " + name);
-      Backup backup = Backup.open(backups.get(chosen).folder(), OptionalLong.empty());
-      RestoreRun.restore(client, backup, name, replicas, Watcher.NONE);
+      restore(client, backups.get(chosen), name, 0);
       coverage.reachIf(hasGoneBack, Case.BACKUP_RESTORED_AFTER_LOST_HISTORY);
     }
+  }
+
+  private static String otherThan(String name) {
+    return NAMES.get(1 - NAMES.indexOf(name));
+  }
+
+  private void restore(Permacode client, Saved saved, String name, int shards) {
+    try (Backup backup = Backup.open(saved.folder(), OptionalLong.empty())) {
+      RestoreRun.restore(
+          client,
+          backup,
+          new RestoreRun.Wish(name, cluster.settings.replicas(), shards, false),
+          LocalCarrier.of(saved.folder()),
+          Watcher.NONE);
+    }
+  }
+
+  /** Makes a copy in more shards or has it catch up, and may then let it take over. */
+  private void grow(Permacode client, DictionaryInfo info, List<DictionaryInfo> all) {
+    backUp(client, info);
+    restore(
+        client,
+        backups.getLast(),
+        otherThan(info.name()),
+        all.size() > 1 ? 0 : info.shards() + (info.shards() < 16 ? info.shards() : 0));
+    if (chance.oneIn(3)) {
+      replace(client, info, client.list());
+    }
+  }
+
+  private void replace(Permacode client, DictionaryInfo info, List<DictionaryInfo> all) {
+    all.stream()
+        .filter(it -> it.id() != info.id() && it.identity().equals(info.identity()))
+        .forEach(told::noteRename);
+    client.replace(info.name(), otherThan(info.name()));
+    Snapshot copy = client.dictionary(info.name()).latest();
+    Recollection.require(
+        copy.version() >= info.version() && copy.size() >= info.size(),
+        "a copy that lacks versions has taken over");
+    decodeAll(copy, info);
   }
 
   private void backUp(Permacode client, DictionaryInfo info) {

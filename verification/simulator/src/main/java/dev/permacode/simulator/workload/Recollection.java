@@ -101,6 +101,9 @@ final class Recollection {
     require(
         value == null || !erased.contains(place),
         "the erased code %d decodes to %s".formatted(code, value));
+    require(
+        value == null || value.equals(byIdentity.getOrDefault(place, value)),
+        "code %d decodes to %s, and was given to another".formatted(code, value));
     return erased.contains(place);
   }
 

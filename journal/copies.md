@@ -1,0 +1,44 @@
+# Copies that catch up, and more shards
+
+## The problem
+
+A restore could only start from nothing, so a lost region meant hours of restoring, and a dictionary kept its first shard count for ever.
+
+## Catching up
+
+A restore already gave the catalog a backup's version records, and let the nodes repair themselves from the backup. Catching up is the same from a later start, so nodes and storage did not change.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| What do readers get meanwhile? | Nothing, as in a first restore; the head, as its strings arrive; the last whole version | The last whole version, which is the state `CatchingUp`. A standby that stops reads every hour is none, and the head would make them wait on a command that may have died. |
+| Could the strings go first, and the records last? | | A cut-off run would then leave a standby that can be promoted at once. But nodes accept strings only against the catalog's digests, so this would need a second kind of staging. Not built. The backup lives beside the standby, so the run can be repeated. |
+| Who checks that the copy is of this backup? | The command; the catalog, by eras; the catalog, by the head's digest | By the digest, again when the entry is applied. Nothing changes on a refusal. |
+| An unfinished restore, and a backup that has moved on | Name its version, as before; take the new target | Take it, or one failed run would stop a schedule for good. So the entry that finishes a restore must name the version that was proved (`proved_target`). |
+| An `alter` of the copy | Overwrite it; refuse | Refuse. The witness has seen that rule, and would take its loss for lost history. |
+| Read only the later runs' lists? | | Not built. A node that loses its disk meanwhile asks for old blocks, and the run after each erasure lists everything again. It is the next gain for a year's backup. |
+
+## More shards
+
+A segment is in the order of its hashes, and a multiple of the shard count cuts each range of hashes into pieces. So every string keeps its position, and only the records change.
+The command reads a page of versions' strings, holds them against the old digests, and sends each version with its pieces. The catalog chains the new shards' digests, and the record keeps the version's old digest, on which marks and the witness rest.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| Where are the new records worked out? | A first pass that spools them all; a page at a time | By pages. It needs no spool and no state, so a catch-up or a retry starts anywhere. |
+| Who chains the new digests? | The command; the catalog | The catalog has them already, as for a commit. |
+| Who picks a new shard's strings out of a block? | The node; the command | The command, or the network would carry each block once for each piece. |
+| Which new shard has an erased position? | Remember every piece; read its string again | Read it. A tombstone keeps its hash. |
+| What does the one entry do? | Also open the copy; leave it held | It compares heads and rules, drops the original, and renames the copy. Opening needs an owner file and a claim in the witness, which are not entries, so an ordinary `resume` follows. Between the two, nothing gives codes. |
+| How do the heads come to be equal under load? | The operator stops every writer; `hold` | `hold`, which a planned switch to a standby needs too. |
+
+`grow.pml` was written before any of it ran. It has 44,011 states with every rule, and a violation without each of eight. Two of those, `proved_target` and `only_restore`, are races that only a second restore brings.
+
+## What the simulator found
+
+`HistoriesDrill` now also holds, catches up, grows and replaces, among erasures, imports, renames and restored disks.
+
+- **A copy beside its original decoded a value for up to 5 s after `erase` had returned.** It heard of the list only with its next lease. That delay is stated for another region, but here the same nodes had promised. The leader now ends the copy's leases.
+- **Dropping a copy that had been altered stopped its original,** since the witness then showed a dropped history that the original lacked. A copy beside its original can no longer be altered.
+- A race of loads against `replace` at random times never hit the millisecond between the leader's check and the entry, so its planted bug lived. A paused node now holds that window open.
+
+Reading the code found a third: `erase` would have said that the bytes were gone while the copy had them on the same disks. It now waits for the copy too.

@@ -133,6 +133,16 @@ final class Opened {
     return list(Math.max(1, version), version);
   }
 
+  long lastErasure() {
+    long version = newest(false).lastErasure();
+    if (version < 0) {
+      throw PermacodeException.invalid(
+          "'%s' is a restore that can't tell when its original is erased from, so a copy of its values can't be kept up to date. Use the original, or resume it."
+              .formatted(spec().name()));
+    }
+    return version;
+  }
+
   List<Version> versions() {
     long newest = newest(false).lineage().head().version();
     List<Version> versions = new ArrayList<>();

@@ -11,7 +11,7 @@ import java.util.Map;
 public record Merging(boolean assumeSame, Synonyms synonyms, Map<String, Synonyms> byColumn) {
   public static final Merging DEFAULT = new Merging(false, Synonyms.UNSAID, Map.of());
 
-  Synonyms synonymsOf(String column) {
+  public Synonyms synonymsOf(String column) {
     return byColumn.getOrDefault(column, synonyms);
   }
 

@@ -18,18 +18,24 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.MetadataTableType;
+import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /** A table as it was at one moment. Unlike Iceberg's {@link Table}, it never moves on by itself. */
 public final class PinnedTable {
+  private static final int STATUS_OF_A_DELETED_FILE = 2;
+
   private final TableName name;
   private final TableOperations operations;
   private final TableMetadata metadata;
@@ -102,6 +108,34 @@ public final class PinnedTable {
       throw new UncheckedIOException(e);
     }
     return files;
+  }
+
+  /**
+   * By path, the snapshot that added each of {@code main}'s files. It reads every manifest again.
+   */
+  public Map<String, Long> snapshotsThatAdded() {
+    Map<String, Long> snapshots = new HashMap<>();
+    // Only this metadata table shows the manifests' entries.
+    TableScan entries =
+        MetadataTableUtils.createMetadataTableInstance(asTable(), MetadataTableType.ENTRIES)
+            .newScan()
+            .select("status", "snapshot_id", "data_file.file_path");
+    try (CloseableIterable<FileScanTask> manifests = entries.planFiles();
+        CloseableIterable<StructLike> rows =
+            CloseableIterable.concat(
+                CloseableIterable.transform(manifests, it -> it.asDataTask().rows()))) {
+      for (StructLike row : rows) {
+        if (row.get(0, Integer.class) != STATUS_OF_A_DELETED_FILE) {
+          snapshots.merge(
+              row.get(2, StructLike.class).get(0, CharSequence.class).toString(),
+              row.get(1, Long.class),
+              Math::max);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return snapshots;
   }
 
   /** The table as it is now. */

@@ -208,6 +208,14 @@ public final class BitmapView implements View<BitmapView.Commit> {
     return run.start(period.grain());
   }
 
+  /**
+   * An {@code --as} is not in the recipe, since a group's first doubtful name can call for one long
+   * after the table was made.
+   */
+  private String keySuffix() {
+    return read.keySuffix() + request.by.stream().map(request.merging::synonymsOf).toList();
+  }
+
   private int periodId() {
     return request.by.indexOf(Objects.requireNonNull(period).name()) + 1;
   }
@@ -228,7 +236,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   @Override
   public Map<String, String> summary() {
-    return SourceSnapshot.summaryFor(source, read.keySuffix());
+    return SourceSnapshot.summaryFor(source, keySuffix());
   }
 
   @Override
@@ -251,9 +259,14 @@ public final class BitmapView implements View<BitmapView.Commit> {
   }
 
   @Override
+  public boolean trustsOthers() {
+    return run.assumeSame();
+  }
+
+  @Override
   public List<Commit> units(Bound within) {
     PartitionSpec spec = shape().spec();
-    String suffix = read.keySuffix();
+    String suffix = keySuffix();
     Map<List<Object>, Commit> units = new LinkedHashMap<>();
     for (FileScanTask file : source.files(MAIN_BRANCH)) {
       if (isWithin(file, within)) {

@@ -5,7 +5,6 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.client.tables.TableMark;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.protocol.Version;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.catalog.PinnedTable;
@@ -19,6 +18,7 @@ import dev.permacode.iceberg.rows.TableRead;
 import dev.permacode.iceberg.rows.UnitOutlet;
 import dev.permacode.iceberg.rows.WrittenFile;
 import dev.permacode.pipeline.dataset.Draft;
+import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.tasks.EncodeTask;
 import dev.permacode.pipeline.tasks.Target;
@@ -51,6 +51,8 @@ final class CodingView extends FileForFileView {
   private final TableRead read;
   private final TableMark mark;
   private final List<Long> lastErasures;
+  private final List<Dictionary> dictionaries;
+  private final String rules;
 
   CodingView(TableCoding<?> job, PinnedTable source, List<TableColumn> columns, Bound bound) {
     super(
@@ -72,12 +74,12 @@ final class CodingView extends FileForFileView {
                     .map(it -> new TableFields.NewField(it.name(), it.fieldId(), kind))
                     .toList(),
                 job.dropsValues);
-    List<Dictionary> dictionaries =
-        job.targets.stream().map(it -> it.dictionary().getUnchecked()).toList();
+    dictionaries = job.targets.stream().map(it -> it.dictionary().getUnchecked()).toList();
     List<Snapshot> latest = dictionaries.stream().map(Dictionary::latest).toList();
     mark = new TableMark(latest.stream().map(Snapshot::mark).toList());
+    rules = rulesOf(latest);
     lastErasures =
-        decodes() ? dictionaries.stream().map(CodingView::lastErasureOf).toList() : List.of();
+        decodes() ? dictionaries.stream().map(Dictionary::lastErasure).toList() : List.of();
     for (int i = 0; decodes() && i < columns.size(); i++) {
       checkDecodable(columns.get(i), latest.get(i));
     }
@@ -95,13 +97,28 @@ final class CodingView extends FileForFileView {
         : new AddedColumn(NewColumn.CODE.nameFor(name), Types.LongType.get(), column.id());
   }
 
-  /** Its version, or 0. */
-  static long lastErasureOf(Dictionary dictionary) {
-    return dictionary.versions().stream()
-        .filter(it -> it.kind() == Version.Kind.ERASE)
-        .mapToLong(Version::version)
-        .max()
-        .orElse(0);
+  /** Names what {@code alter} can change of which cells get a code. */
+  private String rulesOf(List<Snapshot> versions) {
+    return decodes()
+        ? ""
+        : Job.digest(
+            versions.stream()
+                .map(Snapshot::rule)
+                .map(rule -> rule.kind() + Job.digest(rule.nulls().stream().sorted().toList()))
+                .toList());
+  }
+
+  /** The files' names claim this view's rules, so those must be the ones that they were made by. */
+  private void checkContinues(TableMark earlier, TableMark made) {
+    if (made.hasLost(earlier)
+        || !rules.equals(
+            rulesOf(
+                IntStream.range(0, dictionaries.size())
+                    .mapToObj(i -> dictionaries.get(i).at(made.marks().get(i)))
+                    .toList()))) {
+      throw PermacodeException.unavailable(
+          "A dictionary lost versions, or was altered or replaced, while files were made. Run the command again.");
+    }
   }
 
   private void checkDecodable(TableColumn codes, Snapshot latest) {
@@ -117,7 +134,7 @@ final class CodingView extends FileForFileView {
 
   @Override
   protected String keySuffix() {
-    return read.keySuffix();
+    return read.keySuffix() + rules;
   }
 
   @Override
@@ -193,10 +210,7 @@ final class CodingView extends FileForFileView {
     TableMark latest = mark;
     for (List<UnitOrder<SourceFile>> some : tasksOf(orders, UnitOrder::unit)) {
       Made made = TableRun.unchecked(() -> makeInOneTask(some));
-      if (made.mark().hasLost(latest)) {
-        throw PermacodeException.unavailable(
-            "A dictionary lost versions, or was replaced, while files were made. Run the command again.");
-      }
+      checkContinues(latest, made.mark());
       files.addAll(made.files());
       latest = made.mark();
     }

@@ -78,7 +78,7 @@ public final class ExportView implements View<ExportView.Range> {
     this.run = run;
     this.rows = rows;
     snapshot = dictionary.latest();
-    lastErasure = CodingView.lastErasureOf(dictionary);
+    lastErasure = dictionary.lastErasure();
   }
 
   public static Outcome run(TableRun run, Dictionary dictionary) {

@@ -32,6 +32,10 @@ public record Bound(int fieldId, long least) {
     return fieldId == other.fieldId ? new Bound(fieldId, Math.min(least, other.least)) : ALL;
   }
 
+  boolean holds(Bound other) {
+    return widenedTo(other).equals(this);
+  }
+
   /** Tells which of one table's files are within. It refuses a partition that lies astride. */
   public Predicate<FileScanTask> selector() {
     if (equals(ALL)) {

@@ -3,7 +3,7 @@ package dev.permacode.iceberg.mirror;
 import dev.permacode.client.tables.Stamp;
 import dev.permacode.client.tables.UnitFile;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +22,16 @@ import org.apache.iceberg.FileScanTask;
  *     would be made now
  * @param kept the other files within the bound
  * @param outside the files that the bound leaves alone
+ * @param keepsMisses whether a kept file has a null for a value that had no code
  */
 record FileDifference<U extends View.Unit>(
-    List<U> missing, List<DataFile> stale, List<DataFile> kept, List<DataFile> outside) {
+    List<U> missing,
+    List<DataFile> stale,
+    List<DataFile> kept,
+    List<DataFile> outside,
+    boolean keepsMisses) {
+  /** Reading names is the largest cost of a large table, so each is read once. */
+  private record Named(DataFile file, UnitFile name) {}
 
   /** Each takes memory while its step lasts, however small it is. */
   private static final int MOST_UNITS_IN_A_STEP = 4096;
@@ -41,7 +48,7 @@ record FileDifference<U extends View.Unit>(
     List<DataFile> stale = new ArrayList<>();
     List<DataFile> kept = new ArrayList<>();
     List<DataFile> outside = new ArrayList<>();
-    Map<String, List<DataFile>> byKey = new LinkedHashMap<>();
+    Map<String, List<Named>> byKey = new LinkedHashMap<>();
     Predicate<FileScanTask> isWithin = bound.selector();
     for (FileScanTask task : files) {
       Optional<UnitFile> name = UnitFile.at(task.file().location());
@@ -52,27 +59,41 @@ record FileDifference<U extends View.Unit>(
           || !isCurrent.test(name.get().stamp())) {
         stale.add(task.file());
       } else {
-        byKey.computeIfAbsent(name.get().key(), _ -> new ArrayList<>()).add(task.file());
+        byKey
+            .computeIfAbsent(name.get().key(), _ -> new ArrayList<>(1))
+            .add(new Named(task.file(), name.get()));
       }
     }
     // A path may be listed twice, and removing it removes both.
     Set<String> removed = stale.stream().map(DataFile::location).collect(Collectors.toSet());
-    byKey.forEach(
-        (key, siblings) -> {
-          siblings.removeIf(file -> removed.contains(file.location()));
-          boolean isWanted = areOneWholeUnit(siblings) && missing.remove(key) != null;
-          (isWanted ? kept : stale).addAll(siblings);
-        });
-    return new FileDifference<>(List.copyOf(missing.values()), stale, kept, outside);
+    boolean keepsMisses = false;
+    for (Map.Entry<String, List<Named>> unit : byKey.entrySet()) {
+      List<Named> siblings = unit.getValue();
+      siblings.removeIf(it -> removed.contains(it.file.location()));
+      List<UnitFile> names = siblings.stream().map(Named::name).toList();
+      boolean isWanted = areOneWholeUnit(names) && missing.remove(unit.getKey()) != null;
+      siblings.forEach(it -> (isWanted ? kept : stale).add(it.file));
+      keepsMisses |= isWanted && haveMisses(names);
+    }
+    return new FileDifference<>(List.copyOf(missing.values()), stale, kept, outside, keepsMisses);
   }
 
   /** Whether these are all the files of one attempt at a unit, each once. */
-  static boolean areOneWholeUnit(Collection<DataFile> files) {
-    List<UnitFile> names =
-        files.stream().flatMap(file -> UnitFile.at(file.location()).stream()).toList();
-    return names.stream().map(UnitFile::attempt).distinct().count() == 1
-        && names.stream().map(UnitFile::index).distinct().count() == files.size()
-        && files.size() == names.getFirst().count();
+  static boolean areOneWholeUnit(List<UnitFile> names) {
+    BitSet indexes = new BitSet();
+    for (UnitFile name : names) {
+      if (!name.attempt().equals(names.getFirst().attempt()) || name.index() >= names.size()) {
+        return false;
+      }
+      indexes.set(name.index());
+    }
+    return !names.isEmpty()
+        && indexes.cardinality() == names.size()
+        && names.size() == names.getFirst().count();
+  }
+
+  static boolean haveMisses(List<UnitFile> names) {
+    return names.stream().anyMatch(it -> it.stamp().hasMisses());
   }
 
   /** The first of the missing units, up to and including the one that uses up the budget. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
@@ -204,14 +205,20 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
     Schema schema = schema();
     String suffix = keySuffix();
     Map<Integer, PartitionSpec> specs = new HashMap<>();
-    return source.files(MAIN_BRANCH).stream()
-        .filter(bound.selector())
+    List<FileScanTask> files = source.files(MAIN_BRANCH).stream().filter(bound.selector()).toList();
+    // Format version 1 has no sequence numbers, to tell a path that was added again.
+    Predicate<FileScanTask> isUnnumbered = task -> task.file().dataSequenceNumber() == 0;
+    Map<String, Long> addedBy =
+        files.stream().anyMatch(isUnnumbered) ? source.snapshotsThatAdded() : Map.of();
+    return files.stream()
         .map(
             task ->
                 new SourceFile(
                     task,
                     specs.computeIfAbsent(task.spec().specId(), _ -> narrowed(task.spec(), schema)),
-                    suffix))
+                    isUnnumbered.test(task)
+                        ? suffix + "@" + addedBy.get(task.file().location())
+                        : suffix))
         .toList();
   }
 }

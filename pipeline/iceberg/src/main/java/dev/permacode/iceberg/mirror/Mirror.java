@@ -147,6 +147,7 @@ public final class Mirror<U extends View.Unit> {
     FileDifference<U> difference =
         FileDifference.between(view.units(view.bound()), files, view.bound(), currentStamps(view));
     target.ifPresent(found -> checkNoneIsLost(difference.outside(), found, view));
+    target.ifPresent(found -> checkUndoesAll(difference.outside(), found, view, view.bound()));
     return new Preview<>(
         view,
         difference.missing().size(),
@@ -201,6 +202,7 @@ public final class Mirror<U extends View.Unit> {
     }
     TargetShape.checkSupported(name, target.table().metadata());
     checkBound(view);
+    view.shape().checkCanRead(name, target.table().metadata());
     if (!options.rebuild && target.wasChangedByOthers()) {
       throw TableRefusal.changedByOthers(name);
     }
@@ -240,6 +242,7 @@ public final class Mirror<U extends View.Unit> {
     FileDifference<U> difference =
         FileDifference.between(view.units(bound), files, bound, currentStamps(view));
     checkNoneIsLost(difference.outside(), target, view);
+    checkUndoesAll(difference.outside(), target, view, bound);
     TableMetadata shaped = view.shape().applyTo(table.metadata(), difference.missing());
     List<U> units = difference.nextUnits(options.stepBytes);
     boolean isLast = units.size() == difference.missing().size();
@@ -263,13 +266,14 @@ public final class Mirror<U extends View.Unit> {
       tries.countSetback("a dictionary lost versions, or was replaced, while files were made");
       return Outcome.AGAIN;
     }
-    List<DataFile> after =
-        Stream.concat(difference.kept().stream(), made.files().stream()).toList();
     if (isLast) {
+      List<DataFile> after =
+          Stream.concat(difference.kept().stream(), made.files().stream()).toList();
       checkNothingIsEmptied(table, resumes ? table.files(MAIN_BRANCH) : files, after, view, bound);
     }
     Step step = new Step(resumes, bound, difference.stale(), made.files(), made.mark());
-    if (!commit(target, step, isLast, view, after)) {
+    boolean hasMisses = difference.keepsMisses() || FileDifference.haveMisses(namesOf(made));
+    if (!commit(target, step, isLast, view, hasMisses)) {
       return Outcome.AGAIN;
     }
     filesMade += made.files().size();
@@ -304,6 +308,20 @@ public final class Mirror<U extends View.Unit> {
     SortedSet<String> partitions = PartitionLoss.partitionsOf(lost, target.table().metadata());
     if (!partitions.isEmpty()) {
       throw TableRefusal.lostOutsideTheBound(name, partitions);
+    }
+  }
+
+  /** Publishing ends the refusal of others' changes, so none that could mislead may be left. */
+  private void checkUndoesAll(
+      List<DataFile> outside, MirroredTable target, View<U> view, Bound bound) {
+    if (target.boundOfHalfARun().filter(half -> !bound.holds(half)).isPresent()) {
+      throw TableRefusal.halfARun(name);
+    } else if (target.wasChangedByOthers() && !view.trustsOthers()) {
+      Stream<DataFile> added = outside.stream().filter(target.mayHaveRowsOfOthers());
+      SortedSet<String> partitions = PartitionLoss.partitionsOf(added, target.table().metadata());
+      if (!partitions.isEmpty()) {
+        throw TableRefusal.addedOutsideTheBound(name, partitions, view.mayBeTheOnlyCopy());
+      }
     }
   }
 
@@ -368,10 +386,8 @@ public final class Mirror<U extends View.Unit> {
       return new View.Made(List.of(), view.mark());
     }
     View.Made made = view.make(units.stream().map(unit -> new UnitOrder<>(unit, table)).toList());
-    Map<String, List<DataFile>> byKey =
-        made.files().stream()
-            .collect(
-                Collectors.groupingBy(file -> UnitFile.at(file.location()).orElseThrow().key()));
+    Map<String, List<UnitFile>> byKey =
+        namesOf(made).stream().collect(Collectors.groupingBy(UnitFile::key));
     // Otherwise the target would be published with rows missing.
     if (byKey.size() != units.size()
         || !byKey.values().stream().allMatch(FileDifference::areOneWholeUnit)) {
@@ -380,8 +396,12 @@ public final class Mirror<U extends View.Unit> {
     return made;
   }
 
+  private static List<UnitFile> namesOf(View.Made made) {
+    return made.files().stream().map(file -> UnitFile.at(file.location()).orElseThrow()).toList();
+  }
+
   private boolean commit(
-      MirroredTable planned, Step step, boolean isLast, View<U> view, List<DataFile> after) {
+      MirroredTable planned, Step step, boolean isLast, View<U> view, boolean hasMisses) {
     MirroredTable now;
     try {
       now = new MirroredTable(planned.table().refresh());
@@ -393,10 +413,6 @@ public final class Mirror<U extends View.Unit> {
       tries.countSetback("another program or run changed it meanwhile");
       return false;
     }
-    boolean hasMisses =
-        after.stream()
-            .flatMap(file -> UnitFile.at(file.location()).stream())
-            .anyMatch(it -> it.stamp().hasMisses());
     return tries.commit(
         now.table(), isLast ? now.publishing(step, view, hasMisses) : now.staging(step));
   }

@@ -82,9 +82,10 @@ public record MirroredTable(PinnedTable table) {
     return TableMark.ofField(table.metadata().properties(), id);
   }
 
-  /** What our last snapshot was made from, unless that has expired. */
+  /** What our last snapshot was made from. The properties tell once that has expired. */
   public Optional<SourceSnapshot> source() {
-    return lastOwnSnapshot().flatMap(own -> SourceSnapshot.in(own.summary()));
+    return SourceSnapshot.in(
+        lastOwnSnapshot().map(Snapshot::summary).orElse(table.metadata().properties()));
   }
 
   private Optional<TableMark> property(String key) {
@@ -130,11 +131,35 @@ public record MirroredTable(PinnedTable table) {
     return lastOnMain(MirroredTable::isOwn);
   }
 
-  /** It misses a change whose snapshot has expired, which the step then undoes without asking. */
+  /**
+   * A rollback to the middle of a run counts. It misses a change whose snapshot has expired, which
+   * the step then undoes without asking.
+   */
   public boolean wasChangedByOthers() {
     return lastOnMain(each -> isOwn(each) || !DataOperations.REPLACE.equals(each.operation()))
-        .filter(change -> !isOwn(change))
+        .filter(change -> !isPublished(change))
         .isPresent();
+  }
+
+  /** Tells which files of {@code main} may have rows that others added since our last snapshot. */
+  Predicate<DataFile> mayHaveRowsOfOthers() {
+    // A compaction's files take the sequence number at which it read their rows.
+    long own = lastOwnSnapshot().map(Snapshot::sequenceNumber).orElse(0L);
+    return file -> file.dataSequenceNumber() > own && UnitFile.at(file.location()).isEmpty();
+  }
+
+  /** If {@code main} was rolled back to a staged step: the bound within which it is half made. */
+  Optional<Bound> boundOfHalfARun() {
+    return lastOwnSnapshot().filter(own -> !isPublished(own)).map(MirroredTable::boundOf);
+  }
+
+  private static Bound boundOf(Snapshot own) {
+    return Bound.parse(Objects.requireNonNull(own.summary().get(SINCE)));
+  }
+
+  /** A run's staged steps become ancestors of the one that it publishes. */
+  private static boolean isPublished(Snapshot snapshot) {
+    return isOwn(snapshot) && snapshot.summary().containsKey(HAS_MISSES);
   }
 
   private Optional<Snapshot> lastOnMain(Predicate<Snapshot> wanted) {
@@ -157,16 +182,15 @@ public record MirroredTable(PinnedTable table) {
   /** The bound of the staged steps, if there are some and {@code main} has not moved since. */
   Optional<Bound> stagedBound() {
     return Optional.ofNullable(table.head(STAGING))
-        .map(Snapshot::summary)
-        .filter(summary -> idOf(MAIN_BRANCH).equals(summary.get(FORK)))
-        .map(summary -> Bound.parse(Objects.requireNonNull(summary.get(SINCE))));
+        .filter(step -> idOf(MAIN_BRANCH).equals(step.summary().get(FORK)))
+        .map(MirroredTable::boundOf);
   }
 
   /** Whether, given the right files, publishing this view would tell readers nothing new. */
   boolean describes(View<?> view) {
     Snapshot main = table.head(MAIN_BRANCH);
     return main != null
-        && isOwn(main)
+        && isPublished(main)
         && table.head(STAGING) == null
         && main.summary().entrySet().containsAll(summaryOf(view).entrySet())
         && !view.mark().hasLost(TableMark.parse(Objects.requireNonNull(main.summary().get(MARK))))
@@ -187,8 +211,7 @@ public record MirroredTable(PinnedTable table) {
     if (main == null || !describes(view)) {
       return false;
     }
-    Bound published = Bound.parse(Objects.requireNonNull(main.summary().get(SINCE)));
-    return published.widenedTo(view.bound()).equals(published)
+    return boundOf(main).holds(view.bound())
         && "false".equals(main.summary().get(HAS_MISSES))
         && view.shape().applyTo(table.metadata(), List.of()).changes().isEmpty();
   }
@@ -220,10 +243,11 @@ public record MirroredTable(PinnedTable table) {
     String branch = step.resumes ? STAGING : MAIN_BRANCH;
     TableMetadata drafted = draft(step, branch, summary);
     // A property can't be a commit's condition, so these change only when main does.
-    Map<String, String> marks = new HashMap<>(Map.of(MARK, step.mark.toString()));
-    mark().filter(step.mark::hasLost).ifPresent(lost -> marks.put(LOST_MARK, lost.toString()));
+    Map<String, String> lasting = new HashMap<>(Map.of(MARK, step.mark.toString()));
+    mark().filter(step.mark::hasLost).ifPresent(lost -> lasting.put(LOST_MARK, lost.toString()));
+    SourceSnapshot.in(summary).ifPresent(source -> lasting.putAll(source.asEntries()));
     return TableMetadata.buildFrom(drafted)
-        .setProperties(marks)
+        .setProperties(lasting)
         .setBranchSnapshot(drafted.ref(branch).snapshotId(), MAIN_BRANCH)
         .removeRef(STAGING)
         .build();

@@ -29,7 +29,9 @@ final class PartitionLoss {
   static SortedSet<String> between(
       Collection<DataFile> before, Collection<DataFile> after, TableMetadata table) {
     SortedSet<String> emptied = partitionsOf(withRows(before), table);
-    emptied.removeAll(partitionsOf(withRows(after), table));
+    if (!emptied.isEmpty()) {
+      emptied.removeAll(partitionsOf(withRows(after), table));
+    }
     return emptied;
   }
 

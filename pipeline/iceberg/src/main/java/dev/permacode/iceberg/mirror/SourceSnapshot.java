@@ -5,6 +5,7 @@ import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.Snapshot;
@@ -39,15 +40,13 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
                 Instant.ofEpochMilli(head.timestampMillis()));
     MirroredTable ours = new MirroredTable(source);
     SourceSnapshot first = ours.source().filter(_ -> !ours.wasChangedByOthers()).orElse(own);
-    return Map.of(
-        READ,
-        (own.snapshot + " " + keySuffix).strip(),
-        TABLE,
-        first.table,
-        ID,
-        first.snapshot,
-        MILLIS,
-        Long.toString(first.time.toEpochMilli()));
+    Map<String, String> summary = new HashMap<>(first.asEntries());
+    summary.put(READ, (own.snapshot + " " + keySuffix).strip());
+    return summary;
+  }
+
+  Map<String, String> asEntries() {
+    return Map.of(TABLE, table, ID, snapshot, MILLIS, Long.toString(time.toEpochMilli()));
   }
 
   public static Optional<SourceSnapshot> in(Map<String, String> summary) {

@@ -16,6 +16,7 @@ public final class TableRefusal extends RuntimeException {
   public enum Reason {
     ANOTHER_RECIPE,
     CHANGED_BY_OTHERS,
+    CHANGED_OUTSIDE_THE_BOUND,
     LOST_HISTORY,
     LOST_OUTSIDE_THE_BOUND,
     SOURCE_HAS_LOST_CODES,
@@ -57,6 +58,34 @@ public final class TableRefusal extends RuntimeException {
                     + " source that was dropped and created again is another table. Name another"
                     + " output, or drop this one. Its recipe is \"%s\", and this run's \"%s\".")
                 .formatted(target, has, wanted));
+  }
+
+  static TableRefusal anotherSchema(TableName target, String column, String change) {
+    return new TableRefusal(
+        Reason.ANOTHER_RECIPE,
+        ("The column %s %s, so the files of %s could no longer be read. Name another output, or"
+                + " drop this one.")
+            .formatted(column, change, target));
+  }
+
+  static TableRefusal addedOutsideTheBound(
+      TableName target, SortedSet<String> partitions, boolean mayBeTrusted) {
+    return new TableRefusal(
+        Reason.CHANGED_OUTSIDE_THE_BOUND,
+        ("Another program has put rows into partitions of %s that --since leaves alone: %s. Widen"
+                + " --since to take them in or, if the source no longer has them, delete them.%s")
+            .formatted(
+                target,
+                list(partitions),
+                mayBeTrusted ? " If you know that their codes are right, add --assume-same." : ""));
+  }
+
+  static TableRefusal halfARun(TableName target) {
+    return new TableRefusal(
+        Reason.CHANGED_OUTSIDE_THE_BOUND,
+        ("%s was rolled back to the middle of a run that had an earlier --since. Give that --since,"
+                + " or roll it back to a snapshot that its history lists as once current.")
+            .formatted(target));
   }
 
   static TableRefusal changedByOthers(TableName target) {

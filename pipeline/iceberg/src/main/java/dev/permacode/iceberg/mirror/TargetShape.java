@@ -1,5 +1,8 @@
 package dev.permacode.iceberg.mirror;
 
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
+
+import dev.permacode.iceberg.catalog.TableName;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -8,6 +11,9 @@ import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * All that a view wants of its target apart from files.
@@ -33,6 +39,14 @@ public record TargetShape(
   /** The target with this shape and the units' specs. It has no changes if it had them already. */
   TableMetadata applyTo(TableMetadata base, Collection<? extends View.Unit> units) {
     TableMetadata.Builder next = TableMetadata.buildFrom(base);
+    if (specLike(spec, base).isEmpty() && !hasTheColumnsOf(base.spec())) {
+      // A column can't go while the default spec has it, so one with no fields stands in meanwhile.
+      Optional<PartitionSpec> plain = specLike(PartitionSpec.unpartitioned(), base);
+      if (plain.isEmpty()) {
+        return next.addPartitionSpec(PartitionSpec.unpartitioned()).build();
+      }
+      next.setDefaultPartitionSpec(plain.get().specId());
+    }
     if (formatVersion > base.formatVersion()) {
       next.upgradeFormatVersion(formatVersion);
     }
@@ -53,6 +67,50 @@ public record TargetShape(
     // ask for "the last added", which is another spec if a rival has just added this one.
     specLike(spec, base).ifPresent(known -> next.setDefaultPartitionSpec(known.specId()));
     return next.build();
+  }
+
+  private boolean hasTheColumnsOf(PartitionSpec other) {
+    return other.fields().stream().allMatch(field -> schema.findField(field.sourceId()) != null);
+  }
+
+  /**
+   * Refuses a schema under which the target's files could not be read. {@code REPLACE TABLE} gives
+   * a source one, since it keeps the UUID and the field ids.
+   */
+  void checkCanRead(TableName name, TableMetadata target) {
+    // Until it has files, a target's schema may still be the one that its catalog has numbered.
+    if (target.snapshots().stream()
+        .allMatch(it -> "0".equals(it.summary().get(TOTAL_DATA_FILES_PROP)))) {
+      return;
+    }
+    Schema old = target.schema();
+    Map<Integer, Integer> parents = TypeUtil.indexParents(schema.asStruct());
+    for (NestedField field : TypeUtil.indexById(schema.asStruct()).values()) {
+      Type before = old.findType(field.fieldId());
+      Integer parent = parents.get(field.fieldId());
+      boolean isLacking =
+          before == null
+              && field.isRequired()
+              && field.initialDefault() == null
+              && (parent == null || old.findField(parent) != null);
+      if (isLacking || (before != null && !mayBecome(before, field.type()))) {
+        throw TableRefusal.anotherSchema(
+            name,
+            schema.findColumnName(field.fieldId()),
+            isLacking
+                ? "is new and required"
+                : "has changed from %s to %s".formatted(before, field.type()));
+      }
+    }
+  }
+
+  private static boolean mayBecome(Type before, Type after) {
+    if (before.typeId() == Type.TypeID.UNKNOWN) {
+      return true;
+    }
+    return after.isPrimitiveType()
+        ? TypeUtil.isPromotionAllowed(before, after.asPrimitiveType())
+        : before.typeId() == after.typeId();
   }
 
   static Optional<PartitionSpec> specLike(PartitionSpec spec, TableMetadata table) {

@@ -57,6 +57,11 @@ public interface View<U extends View.Unit> {
     return false;
   }
 
+  /** Whether the user vouches for the codes that another program has put in the target. */
+  default boolean trustsOthers() {
+    return false;
+  }
+
   /**
    * For a target that holds decoded values: the version of each dictionary's last erasure, or 0, in
    * the order of {@link #mark}. It is empty for any other target.

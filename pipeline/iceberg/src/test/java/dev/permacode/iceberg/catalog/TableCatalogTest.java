@@ -140,6 +140,24 @@ class TableCatalogTest {
   }
 
   @Test
+  void aCredentialIsExchangedForAToken() throws Exception {
+    try (JdbcCatalog backend = backend("file://" + folder);
+        RestCatalogServer server = new RestCatalogServer(backend)) {
+      server.beforeEachRequest(
+          request -> {
+            if (!request.path().endsWith("oauth/tokens")
+                && request.headers().entries("Authorization").stream()
+                    .noneMatch(it -> it.value().equals("Bearer client-credentials-token:sub=me"))) {
+              throw new NotAuthorizedException("No token.");
+            }
+          });
+      try (TableCatalog catalog = open(Map.of("uri", server.uri(), "credential", "me:" + SECRET))) {
+        createAndRace(catalog);
+      }
+    }
+  }
+
+  @Test
   void aServerThatQuotesSecretsDoesNotGetThemPrinted() throws Exception {
     try (JdbcCatalog backend = backend(folder.toString());
         RestCatalogServer server = new RestCatalogServer(backend)) {

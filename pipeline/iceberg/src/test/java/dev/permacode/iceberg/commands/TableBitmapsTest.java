@@ -74,6 +74,16 @@ final class TableBitmapsTest extends TableWorkbench {
   }
 
   @Test
+  void bitmapsAreMadeAgainWithAnotherAs() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "Mail", "ann");
+    lake.addEvents(0, "mail", "bob");
+    bitmap("--since", "all", "--as", "campaign=text").succeeded();
+    bitmap("--since", "all", "--as", "campaign=bytes").succeeded();
+    assertThat(lake.rows("users", "campaign")).containsExactlyInAnyOrder("Mail", "mail");
+  }
+
+  @Test
   void codesThatAnotherProgramAddsAreNotCounted() throws Exception {
     lake.createEvents();
     lake.addEvents(0, "spring", "ann");

@@ -11,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.UUIDUtil;
@@ -145,6 +147,55 @@ final class TableCodingTest extends TableWorkbench {
         .set(TableProperties.DEFAULT_NAME_MAPPING, mapping.formatted("\"uid\", \"user\""))
         .commit();
     assertThat(load().succeeded().out()).contains("1 row, 0 null, 1 new string");
+  }
+
+  @Test
+  void filesAreMadeAgainUnderAnAlteredRule() throws Exception {
+    cli.run("alter", users, "--null", "nobody").succeeded();
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann", "nobody");
+    load().succeeded();
+    cli.run("alter", users, "--max-new", 1000).succeeded();
+    assertThat(load().succeeded().out()).contains("is up to date");
+    cli.run("alter", users, "--not-null", "nobody").succeeded();
+    load().succeeded();
+    assertThat(lake.rows("coded", "uid", "uid_code")).containsExactly("ann 1", "nobody 2");
+  }
+
+  @Test
+  void aPathThatATableOfVersion1GainsAgainIsReadAgain() throws Exception {
+    Table events =
+        lake.catalog
+            .buildTable(TableIdentifier.of("ads", "events"), TestLake.EVENTS)
+            .withProperty(TableProperties.FORMAT_VERSION, "1")
+            .create();
+    lake.addEvents(0, "spring", "ann");
+    DataFile hour = TestLake.filesOf(lake.table("events")).getFirst().file();
+    load().succeeded();
+    events.newDelete().deleteFile(hour).commit();
+    events.newAppend().appendFile(hour).commit();
+    assertThat(load().succeeded().out()).contains("1 file written, 1 removed");
+
+    lake.addEvents(0, "spring", "bob");
+    events.refresh();
+    events.rewriteManifests().clusterBy(_ -> 1).commit();
+    events.updateProperties().set(TableProperties.FORMAT_VERSION, "2").commit();
+    assertThat(load().succeeded().out()).contains("1 file written, 0 removed");
+  }
+
+  @Test
+  void aRestoreKeepsNoTableOfValuesUntilItIsResumed() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann");
+    load().succeeded();
+    List<Object> export = List.of("export", users, "--out", name("labels"));
+    cli.run(export).succeeded();
+    cli.run("backup", users, "--to", "backup").succeeded();
+    cli.run("drop", users, "--confirm", users).succeeded();
+    cli.run("restore", users, "--from", "backup", "--replicas", 1).succeeded();
+    cli.run(export).failed(1, "resume it");
+    cli.run("resume", users).succeeded();
+    cli.run(export).succeeded();
   }
 
   @Test

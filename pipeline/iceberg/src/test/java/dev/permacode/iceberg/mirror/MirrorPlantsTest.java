@@ -69,8 +69,8 @@ class MirrorPlantsTest {
           new Bug(
               "a staged step outlives a move of main",
               "MirroredTable",
-              "idOf(MAIN_BRANCH).equals(summary.get(FORK))",
-              "summary.containsKey(FORK)",
+              "idOf(MAIN_BRANCH).equals(step.summary().get(FORK))",
+              "step.summary().containsKey(FORK)",
               "rows",
               2),
           new Bug(
@@ -83,8 +83,8 @@ class MirrorPlantsTest {
           new Bug(
               "files are deleted after a failed commit",
               "Mirror",
-              "if (!commit(target, step, isLast, view, after)) {",
-              "if (!commit(target, step, isLast, view, after)) { made.files().forEach(file -> table.io().deleteFile(file.location()));",
+              "if (!commit(target, step, isLast, view, hasMisses)) {",
+              "if (!commit(target, step, isLast, view, hasMisses)) { made.files().forEach(file -> table.io().deleteFile(file.location()));",
               "a live file has gone",
               1),
           new Bug(
@@ -104,7 +104,7 @@ class MirrorPlantsTest {
           new Bug(
               "a unit that lacks a file is whole",
               "FileDifference",
-              "files.size() == names.getFirst().count()",
+              "names.size() == names.getFirst().count()",
               "true",
               "rows",
               0),

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.TableFields;
+import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.mirror.Mirror.Options;
 import dev.permacode.iceberg.mirror.Mirror.Result;
 import dev.permacode.iceberg.mirror.TableRefusal.Reason;
@@ -25,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
@@ -35,11 +37,15 @@ import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What users are told and what a run costs, and cases that the model meets too seldom. */
 class MirrorTest {
@@ -122,6 +128,92 @@ class MirrorTest {
     assertRefused(() -> run(LOAD), Reason.CHANGED_BY_OTHERS, "--rebuild");
     run(LOAD, Bound.ALL, REBUILD);
     assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  private void insertIntoTheTarget(int day) {
+    ModelRow row =
+        new ModelRow(Map.of(ID, 9L, USER, "eve", DAY, day, CAMPAIGN, 1, ModelRow.CODE, 1L));
+    lake.tables.append(target(LOAD), "main", List.of(row));
+  }
+
+  @Test
+  void aRebuildDoesNotVouchForOthersRowsThatItLeavesAlone() {
+    run(LOAD);
+    insertIntoTheTarget(1);
+    assertRefused(() -> run(LOAD, since(2), REBUILD), Reason.CHANGED_OUTSIDE_THE_BOUND, ": day=1.");
+    lake.tables.compact(target(LOAD), _ -> true);
+    assertRefused(() -> run(LOAD, since(2), REBUILD), Reason.CHANGED_OUTSIDE_THE_BOUND, ": day=1.");
+    run(LOAD, since(1), REBUILD);
+
+    // The target's own retention stands in nobody's way.
+    lake.tables.deleteByCopying(target(LOAD), row -> row.number(DAY) == 1, List.of());
+    insertIntoTheTarget(3);
+    run(LOAD, since(2), REBUILD);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("b", "c");
+  }
+
+  @Test
+  void aRollbackToTheMiddleOfARunIsAChangeByOthers() {
+    run(LOAD, Bound.ALL, IN_STEPS);
+    Table coded = target(LOAD);
+    coded.manageSnapshots().rollbackTo(coded.currentSnapshot().parentId()).commit();
+    assertThat(new MirroredTable(lake.pin(LOAD.target())).wasChangedByOthers()).isTrue();
+    assertRefused(() -> run(LOAD, since(3), REBUILD), Reason.CHANGED_OUTSIDE_THE_BOUND, "middle");
+    assertThat(run(LOAD, Bound.ALL, REBUILD).filesMade()).isEqualTo(1);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
+  void whatATargetWasMadeFromOutlastsItsSnapshots() {
+    run(LOAD);
+    SourceSnapshot source = new MirroredTable(lake.pin(LOAD.target())).source().orElseThrow();
+    target(LOAD).rewriteManifests().clusterBy(_ -> 1).commit();
+    ModelTables.expire(target(LOAD));
+    assertThat(target(LOAD).snapshots()).hasSize(1);
+    assertThat(new MirroredTable(lake.pin(LOAD.target())).source()).contains(source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColumnThatTheTargetIsPartitionedByCanGo(boolean unusedSpecsExpire) {
+    lake.table(EVENTS).updateSpec().addField("campaign").commit();
+    lake.tables.deleteByCopying(lake.table(EVENTS), _ -> true, List.of());
+    append(3, "d");
+    run(LOAD);
+    target(LOAD)
+        .expireSnapshots()
+        .expireOlderThan(Long.MAX_VALUE)
+        .cleanExpiredMetadata(unusedSpecsExpire)
+        .commit();
+    assertThat(target(LOAD).specs().values().stream().noneMatch(PartitionSpec::isUnpartitioned))
+        .isEqualTo(unusedSpecsExpire);
+
+    lake.table(EVENTS).updateSpec().removeField("campaign").commit();
+    lake.tables.deleteByCopying(lake.table(EVENTS), _ -> true, List.of());
+    append(3, "e");
+    lake.table(EVENTS).updateSchema().deleteColumn("campaign").commit();
+    run(LOAD, since(2), PLAIN);
+    assertThat(users(LOAD)).containsExactly("e");
+    assertThat(target(LOAD).spec().compatibleWith(lake.table(EVENTS).spec())).isTrue();
+  }
+
+  private void replaceTheLastColumn(NestedField by) {
+    Schema schema = TypeUtil.join(OtherPrograms.SCHEMA.select("id", "user", "day"), new Schema(by));
+    PinnedTable events = lake.pin(EVENTS);
+    TableMetadata old = events.metadata();
+    events.commit(
+        old.buildReplacement(schema, old.spec(), old.sortOrder(), old.location(), Map.of()));
+  }
+
+  @Test
+  void aSourceThatIsReplacedWithOtherTypesIsRefused() {
+    run(LOAD);
+    Schema before = target(LOAD).schema();
+    replaceTheLastColumn(NestedField.optional(9, "campaign", Types.StringType.get()));
+    assertRefused(() -> run(LOAD, Bound.ALL, REBUILD), Reason.ANOTHER_RECIPE, "from int to string");
+    replaceTheLastColumn(NestedField.required(9, "more", Types.StringType.get()));
+    assertRefused(() -> run(LOAD), Reason.ANOTHER_RECIPE, "more is new and required");
+    assertThat(target(LOAD).schema().sameSchema(before)).isTrue();
   }
 
   @Test
@@ -295,9 +387,9 @@ class MirrorTest {
   @Test
   void theNameMappingGainsTheNewColumn() {
     String key = "schema.name-mapping.default";
-    String mapping = "[{\"field-id\": 2, \"names\": [\"user\", \"%s\"]}]";
+    String mapping = "[{\"field-id\": 2, \"names\": [\"user\", \"code\"]}]";
     // Older files may have another column by the new one's name.
-    lake.table(EVENTS).updateProperties().set(key, mapping.formatted("code")).commit();
+    lake.table(EVENTS).updateProperties().set(key, mapping).commit();
     run(LOAD);
     NameMapping copied = NameMappingParser.fromJson(target(LOAD).properties().get(key));
     assertThat(

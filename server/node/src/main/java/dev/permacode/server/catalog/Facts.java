@@ -136,7 +136,8 @@ public final class Facts {
               log.lineage().through(log.served()),
               log.rules.now(),
               catalog.state(dictionary).isStopped(),
-              catalog.state(dictionary).isHeld());
+              catalog.state(dictionary).isHeld(),
+              log.lastErasureUpTo(head));
         });
   }
 
@@ -150,7 +151,8 @@ public final class Facts {
                 log.lineage().through(log.head(version)),
                 log.rules.now(),
                 false,
-                catalog.state(dictionary).isHeld()));
+                catalog.state(dictionary).isHeld(),
+                log.lastErasureUpTo(version)));
   }
 
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
@@ -170,7 +172,12 @@ public final class Facts {
         request.dictionary(),
         log ->
             new Reply.Versions(
-                versions, log.lineage().through(log.head(last)), log.rules.at(last), false, false));
+                versions,
+                log.lineage().through(log.head(last)),
+                log.rules.at(last),
+                false,
+                false,
+                0));
   }
 
   public Reply.Located locate(CatalogRequest.Locate request) {

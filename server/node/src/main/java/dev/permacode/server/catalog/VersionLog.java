@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -103,6 +104,13 @@ final class VersionLog {
     if (list == 0) {
       earlierLists.add(id);
     }
+  }
+
+  /** As {@code Reply.Versions} has it. */
+  long lastErasureUpTo(long version) {
+    return state.isUnresumedRestore()
+        ? -1
+        : Objects.requireNonNullElse(erasures.floor(version), 0L);
   }
 
   Head head() {

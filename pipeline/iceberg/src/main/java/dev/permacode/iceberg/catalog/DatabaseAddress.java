@@ -18,7 +18,7 @@ final class DatabaseAddress {
   private static final Pattern POSTGRESQL =
       Pattern.compile(
           "(?:jdbc:)?postgresql(?:\\+\\w+)?://(?:(?<user>[^:/?@]*)(?::(?!\\d+/)(?<password>[^@]*))?@)?"
-              + "(?<place>[^?@]*)(?:\\?(?<query>.*))?");
+              + "(?<place>[^?@;=]*)(?:\\?(?<query>.*))?");
 
   private DatabaseAddress() {}
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -29,6 +30,7 @@ import org.apache.iceberg.io.SupportsStorageCredentials;
  */
 public final class LocationFileIO implements FileIO, SupportsStorageCredentials {
   private static final long serialVersionUID = 1L;
+  private static final Pattern WITH_A_PASSWORD = Pattern.compile("\\w+://[^/:]*:(?!\\d+/).*@");
 
   private final Map<String, String> settings;
   private volatile List<StorageCredential> vended = List.of();
@@ -39,6 +41,7 @@ public final class LocationFileIO implements FileIO, SupportsStorageCredentials 
 
   /** Iceberg's paths are not URIs: nothing in them is decoded. */
   public Location locate(String path) {
+    refusePasswordIn(path, "A table's path or its catalog's warehouse");
     String url = withPlainScheme(path);
     if (url.startsWith(Locations.S3)) {
       return inS3(url);
@@ -50,6 +53,15 @@ public final class LocationFileIO implements FileIO, SupportsStorageCredentials 
               .formatted(path));
     }
     return new LocalFile(Path.of(local));
+  }
+
+  /** Any later error would quote the address. */
+  static void refusePasswordIn(String address, String what) {
+    if (WITH_A_PASSWORD.matcher(address).lookingAt()) {
+      throw PermacodeException.invalid(
+          what
+              + " has a password before its host. Give keys as s3.access-key-id and s3.secret-access-key.");
+    }
   }
 
   private Location inS3(String url) {

@@ -57,6 +57,8 @@ record S3Access(@Nullable String endpoint, @Nullable String region, @Nullable Aw
                 .formatted(key));
       }
     }
+    LocationFileIO.refusePasswordIn(
+        all.getOrDefault("s3.endpoint", ""), "The catalog's s3.endpoint");
     // The three parts of a key are taken from one place, or an old token could join a new key.
     AwsCredentials keys =
         Stream.<@Nullable AwsCredentials>of(

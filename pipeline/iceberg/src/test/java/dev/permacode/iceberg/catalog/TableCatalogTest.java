@@ -140,6 +140,31 @@ class TableCatalogTest {
   }
 
   @Test
+  void aPasswordInAnAddressThatCannotBeUsedIsNotPrinted() {
+    String sqlite = "jdbc:sqlite:catalog.db";
+    for (Map<String, String> settings :
+        List.of(
+            Map.of("uri", "jdbc:postgresql://127.0.0.1:1/db;password=" + SECRET, "warehouse", "w"),
+            Map.of("uri", sqlite, "warehouse", "s3a://key:" + SECRET + "@bucket/lake"),
+            Map.of(
+                "uri",
+                sqlite,
+                "warehouse",
+                "s3://bucket",
+                "s3.endpoint",
+                "http://key:hunter2 x@127.0.0.1:1"))) {
+      assertThatThrownBy(
+              () -> {
+                try (TableCatalog catalog = open(settings)) {
+                  catalog.create(EVENTS, SCHEMA, Map.of());
+                }
+              })
+          .isInstanceOf(PermacodeException.class)
+          .hasMessageNotContaining("hunter2");
+    }
+  }
+
+  @Test
   void aCredentialIsExchangedForAToken() throws Exception {
     try (JdbcCatalog backend = backend("file://" + folder);
         RestCatalogServer server = new RestCatalogServer(backend)) {

@@ -160,7 +160,7 @@ proctype Lead(byte self) {
   od
 }
 
-/* 0.6.0 lists the witness, writes its entry, and lists it again: see witness.pml. */
+/* 0.6.0 lists the witness, writes its entry, and lists it again. */
 proctype LeadAsBefore() {
   hasOldLabel && !stopsOld;
   oldSize = 2;

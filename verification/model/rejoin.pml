@@ -12,7 +12,6 @@ mtype = {
   leader_floor,   /* the voter enters the highest term heard of */
   vote_floor,     /* and counts its vote in that term as cast */
   log_floor,      /* no vote for a log shorter than the longest heard of */
-  fence,          /* to do without a voter that is said to be gone, all the rest skip some terms */
   only_better,    /* a voter copies a log that no leader sends only if that is better than its own */
   minority_lost   /* the limit, not a rule: only a minority has lost data and not caught up */
 }
@@ -36,10 +35,6 @@ mtype = {
 #define RESTARTING EVERYONE
 #endif
 
-/* Who is said to be gone, and still runs. Term 2 then stands for the fence, and has no leader. */
-#ifndef GONE
-#define GONE 0
-#endif
 
 /* With 1, a voter may copy any log that there has been, as from one that has moved (MovedLog). */
 #ifndef FETCHES
@@ -75,7 +70,7 @@ byte restarts;
 
 hidden byte t, i;
 
-#define UNHEARD (ME.toAsk -> ME.toAsk : EVERYONE & ~GONE & ~(1 << self))
+#define UNHEARD (ME.toAsk -> ME.toAsk : EVERYONE & ~(1 << self))
 #define MAY_RESTART (restarts < RESTARTS && HAS(RESTARTING, self))
 #define ADMITS_CANDIDATE(itsLast) (!ME.shut && (itsLast >= ME.logFloor || !RULE(log_floor)))
 
@@ -127,7 +122,7 @@ proctype Run(byte self) {
   /* Stands for election. */
   :: d_step {
        ME.term < TERMS && HAS(STANDING, self) && ADMITS_CANDIDATE(ME.last) ->
-       ME.term = (GONE -> TERMS : ME.term + 1); ME.voted = 1; ME.leads = 0; ME.supporters = 1 << self;
+       ME.term++; ME.voted = 1; ME.leads = 0; ME.supporters = 1 << self;
        noteProgress()
      }
   :: d_step {
@@ -158,10 +153,6 @@ proctype Run(byte self) {
   :: d_step { \
        ME.refilling && HAS(UNHEARD, other) && (ANY_ORDER || UNHEARD >> other == 1) -> \
        ME.toAsk = UNHEARD & ~(1 << other); \
-       if \
-       :: GONE && RULE(fence) && voter[other].term < 2 -> voter[other].term = 2 \
-       :: else \
-       fi; \
        ME.termHeard = MAX(ME.termHeard, voter[other].term); \
        ME.lastHeard = MAX(ME.lastHeard, voter[other].last); \
        if \

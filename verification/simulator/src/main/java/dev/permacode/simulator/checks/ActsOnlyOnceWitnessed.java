@@ -14,6 +14,7 @@ import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.StoredFile;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -114,8 +115,10 @@ final class ActsOnlyOnceWitnessed extends Check {
       return;
     }
     for (StagingId staging : unsettled) {
+      // What was staged for a shard that has left is of no use to any outcome.
       require(
-          !before.hasStaged(staging) || after.hasStaged(staging),
+          Arrays.stream(layout().shardsOf(before.member()))
+              .allMatch(it -> !before.hasStaged(staging, it) || after.hasStaged(staging, it)),
           () -> process.name() + " deletes " + file + " before the witness has its load's abort");
     }
     int version = (int) cluster.witness.newestVersion(layout().spec().id());

@@ -179,6 +179,10 @@ final class Autopsy {
         .anyMatch(slab -> slab.shard() == shard && slab.last().equals(change.head()));
   }
 
+  boolean hasStaged(StagingId id, int shard) {
+    return holdings.find(shard).flatMap(it -> it.staged(id)).isPresent();
+  }
+
   boolean hasStaged(StagingId id) {
     return holdings.shards().stream().anyMatch(shard -> shard.staged(id).isPresent());
   }

@@ -1,5 +1,7 @@
 # Who may stand in for a voter
 
+This page describes the gate up to 0.6.0. [The fence](fence.md) has since replaced `give-up` and the rules for counting, and `rosters.pml` has gone with them.
+
 ## The problem
 
 Raft's own rules held. But with one restored folder, real processes gave a confirmed code to a second string in three ways, and did other harm in five:

@@ -1,5 +1,7 @@
 # The witness
 
+This page describes the witness up to 0.6.0. [The fence](fence.md) has since replaced its entries with one record, and `witness.pml` with other models.
+
 ## The problem
 
 Three known issues gave a confirmed code to a second string: [a snapshot of most voters](bugs/restored-snapshot-gives-codes-again.md), voters that a `resume` had gone on

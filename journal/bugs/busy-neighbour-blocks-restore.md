@@ -6,6 +6,6 @@
 
 **Cause.** Both must read every cluster's entry for later codes and erasures, and each is replaced before it is read.
 
-**Fix.** None has been tried. Passing over it would be wrong: it may be the original, which has no flag before it has seen a restore.
+**Fix.** Each cluster now has [one record](../fence.md) under a name that stays, so one read always finds it.
 
-**Test.** [Its script](../../verification/known-issues/cases/busy-neighbour-blocks-restore.sh) expects the fault.
+**Test.** [Its script](../../verification/known-issues/cases/fixed/busy-neighbour-blocks-restore.sh), and `RivalsTest.aBusyNeighbourThatIsNoRivalHoldsNothingUp`.

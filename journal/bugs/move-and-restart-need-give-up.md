@@ -2,6 +2,8 @@
 
 **Found by** an independent tester (a model), reading the code. Cases: `move-and-restart-need-give-up`, `lost-leader-during-a-move-needs-resume`.
 
+[The fence](../fence.md) has since replaced `give-up`, and ended the two limits under "Those two". The move beside a dead leader still needs `resume`. The rest of this page is about 0.6.0.
+
 **How it showed.** A voter started at a new address, and the power failed or the leader died before it was taken back in. The catalog waited for `give-up`, or for `resume`. Nothing was lost.
 
 **Cause.** A moved voter starts a new log under a new id before any roster drops the old one.

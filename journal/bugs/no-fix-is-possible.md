@@ -14,8 +14,8 @@ refuses the other. [Restores that leave no trace](restored-snapshot-gives-codes-
 | Another program drops the marks of codes, or adds small codes of another dictionary under one | Codes of the right dictionary that went through that program. `permacode mark` checks them against their values, where the table has those. |
 | Two histories fork under format 1, or from one image of a running leader's memory | One history. Format 1 stored no eras, and both images draw the same ones. |
 
-Two more follow from the promises themselves:
+One more follows from the promises themselves:
 
-- **Three voters wait for `give-up` after a lost disk and a restart.** The two that are left can't tell the emptied one from a voter that was drained long ago, whose successors
-  have committed more. [voters.md](../voters.md) has the designs that heal this, and the commit that each loses. Nothing is lost by waiting.
 - **`resume` leaves a gap.** Codes that the lost versions gave may be in bitmaps, and their strings are gone. Giving them again makes one code two strings, so they stay unused.
+
+This page once said that three voters must wait for an operator after a lost disk and a restart. That holds only among the voters alone, and [a fence in the witness](../fence.md) has lifted it.

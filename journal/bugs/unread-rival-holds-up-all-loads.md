@@ -6,6 +6,6 @@
 
 **Cause.** A round of the witness succeeds or fails as a whole.
 
-**Fix.** None has been tried. The round would have to leave that one dictionary's record as it was.
+**Fix.** A takeover now writes [an eviction](../fence.md#owner-files) into the other cluster's own record, so no commit reads a rival's.
 
-**Test.** `RivalsTest.aRivalWhoseEntryIsGoneHoldsUpNoOtherDictionary` expects the fault.
+**Test.** `RivalsTest.aRivalWhoseRecordIsGoneStopsOnlyThatDictionary`.

@@ -61,7 +61,7 @@ final class KnownIssuesTest {
     }
   }
 
-  @ParameterizedTest
+  @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("names")
   void isStillThere(String name) throws Exception {
     Cli.Result result = tryToShow(CASES.resolve(name + ".sh"));

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Two unrelated clusters share an S3 witness. One takes steady small loads. In the other, 150 ms from the store, create and load work, but 'restore' hangs and fails.
-# Cause: WitnessKeeper.newestErasure and incarnationsBesides call WitnessFiles.ofStrangers, whose read() loops without end while a stranger's entry is replaced between listing and read.
+# Cause: a stranger's entry was replaced between each listing and its read.
 # Right: it restores and resumes (history.md: "Clusters may share one"). CONTROL=1 leaves the neighbour idle.
 # Run from a built checkout, with PORT..PORT+39 free, PYTHON, MINIO (and OLD5, a built 78d2137f, if used). Exit 1: the fault is there; 0: it is not; 2: the steps could not be taken.
 set -u

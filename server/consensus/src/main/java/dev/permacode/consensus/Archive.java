@@ -14,6 +14,6 @@ public interface Archive {
   /** Only while a snapshot is being taken. */
   void write(long id, List<byte[]> parts);
 
-  /** Fails with {@code UNAVAILABLE} until a file that is damaged has been fetched. */
-  byte[] read(long id, int part);
+  /** Consecutive parts. Fails with {@code UNAVAILABLE} until a damaged file has been fetched. */
+  List<byte[]> read(long id, int first, int count);
 }

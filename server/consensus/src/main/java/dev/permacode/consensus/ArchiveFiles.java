@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The files {@code sealed-ID}. Each has a table and then its parts. An entry of the table is a
@@ -141,9 +142,12 @@ final class ArchiveFiles implements Archive {
   }
 
   @Override
-  public byte[] read(long id, int number) {
+  public List<byte[]> read(long id, int first, int count) {
     try (Disk.File file = disk.open(name(id))) {
-      return part(id, number, file.size(), (offset, length) -> range(file, offset, length));
+      long size = file.size();
+      return IntStream.range(first, first + count)
+          .mapToObj(number -> part(id, number, size, (at, length) -> range(file, at, length)))
+          .toList();
     } catch (PermacodeException failure) {
       throw noteDamage(id, failure);
     }

@@ -23,7 +23,7 @@ public final class RepairWriter {
 
   /** Consecutive segments that a shard lacks. If there are several, they are small. */
   public record Gap(int shard, long parentDigest, List<Step> steps) {
-    static final int MOST_STRINGS = 1 << 19;
+    public static final int MOST_STRINGS = 1 << 19;
 
     public long strings() {
       return steps.stream().mapToLong(step -> step.segment().count()).sum();

@@ -35,6 +35,9 @@ public final class Facts {
 
   private static final int MAX_VERSIONS = 4096;
 
+  /** Sealed records that follow each other share one opening of their file. */
+  private static final int READ_TOGETHER = 64;
+
   private final Catalog catalog;
 
   public Facts(Catalog catalog) {
@@ -158,15 +161,11 @@ public final class Facts {
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
     catalog.requireNamed(request.dictionary(), request.name());
     refuseUnlessWhole(request.dictionary(), request.to());
-    List<Version> versions = new ArrayList<>();
-    int bytes = 0;
-    for (long version = request.from();
-        version <= request.to() && hasRoom(versions, bytes);
-        version++) {
-      VersionRecord record = recordForReader(request.dictionary(), version);
-      versions.add(record.version());
-      bytes += record.weight();
-    }
+    List<Version> versions =
+        page(request.dictionary(), LongStream.rangeClosed(request.from(), request.to()), true)
+            .stream()
+            .map(VersionRecord::version)
+            .toList();
     long last = versions.isEmpty() ? 0 : versions.getLast().version();
     return catalog.read(
         request.dictionary(),
@@ -187,7 +186,7 @@ public final class Facts {
     for (long code : request.codes()) {
       long version = catalog.read(request.dictionary(), log -> log.versionOf(code));
       if (version != previous && hasRoom(spreads, bytes)) {
-        VersionRecord record = recordForReader(request.dictionary(), version);
+        VersionRecord record = read(request.dictionary(), version, 1, true).getFirst();
         spreads.add(record.spread());
         bytes += record.weight();
         previous = version;
@@ -198,13 +197,10 @@ public final class Facts {
 
   public Reply.Changes history(CatalogRequest.History request) {
     List<Change> changes = new ArrayList<>();
-    int bytes = 0;
-    for (int i = 0; i < request.versions().length && hasRoom(changes, bytes); i++) {
-      long version = request.versions()[i];
-      VersionRecord record = record(request.dictionary(), version);
-      Head head = catalog.read(request.dictionary(), log -> log.head(version));
+    for (VersionRecord record :
+        page(request.dictionary(), Arrays.stream(request.versions()), false)) {
+      Head head = catalog.read(request.dictionary(), log -> log.headOf(record));
       changes.add(record.change(head, request.shards()));
-      bytes += record.weight();
     }
     Lineage lineage = catalog.lineage(request.dictionary());
     return new Reply.Changes(
@@ -257,32 +253,48 @@ public final class Facts {
     if (!catalog.knows(request.dictionary(), request.through())) {
       throw request.through().notInThisHistory();
     }
+    LongStream versions = LongStream.rangeClosed(request.from(), request.through().version());
+    return new Reply.Records(
+        rules.frame(),
+        page(request.dictionary(), versions, false).stream()
+            .map(record -> Frame.encode(VersionRecord.class, record))
+            .toList());
+  }
 
-    List<byte[]> frames = new ArrayList<>();
-    int bytes = 0;
-    for (long version = request.from();
-        version <= request.through().version() && hasRoom(frames, bytes);
-        version++) {
-      VersionRecord record = record(request.dictionary(), version);
-      frames.add(Frame.encode(VersionRecord.class, record));
-      bytes += record.weight();
+  /** The records of as many of the versions as one reply has room for. */
+  private List<VersionRecord> page(long dictionary, LongStream versions, boolean isForReader) {
+    long[] wanted = versions.limit(MAX_VERSIONS).toArray();
+    List<VersionRecord> page = new ArrayList<>();
+    for (int bytes = 0; page.size() < wanted.length && hasRoom(page, bytes); ) {
+      int from = page.size();
+      int count = 1;
+      while (count < Math.min(READ_TOGETHER, wanted.length - from)
+          && wanted[from + count] == wanted[from] + count) {
+        count++;
+      }
+      for (VersionRecord record : read(dictionary, wanted[from], count, isForReader)) {
+        if (hasRoom(page, bytes)) {
+          page.add(record);
+          bytes += record.weight();
+        }
+      }
     }
-    return new Reply.Records(rules.frame(), frames);
+    return page;
   }
 
   private static boolean hasRoom(List<?> versions, int bytes) {
     return versions.size() < MAX_VERSIONS && bytes < MAX_RECORD_BYTES;
   }
 
-  /** A stopped dictionary can't deny a later version, which may be one that it has lost. */
-  private VersionRecord recordForReader(long dictionary, long version) {
-    if (version > catalog.head(dictionary).version()) {
-      catalog.refuseIfClosed(dictionary);
-    }
-    return record(dictionary, version);
+  private VersionRecord record(long dictionary, long version) {
+    return read(dictionary, version, 1, false).getFirst();
   }
 
-  private VersionRecord record(long dictionary, long version) {
+  /** To a reader, a stopped dictionary can't deny a later version, which it may have lost. */
+  private List<VersionRecord> read(long dictionary, long version, int most, boolean isForReader) {
+    if (isForReader && version > catalog.head(dictionary).version()) {
+      catalog.refuseIfClosed(dictionary);
+    }
     return catalog.read(
         dictionary,
         log -> {
@@ -292,7 +304,7 @@ public final class Facts {
                 "There is no version %d; the newest is %d."
                     .formatted(version, log.head().version()));
           }
-          return log.read(version);
+          return log.read(version, most);
         });
   }
 }

@@ -12,17 +12,15 @@ import org.jspecify.annotations.Nullable;
  * every request. A query that needs a part is broken off, and run again once that has been read.
  */
 final class SealedReads implements Archive {
-  private record Part(long file, int number) {}
+  private record Parts(long file, int first, int count) {}
 
   private static final class Unread extends RuntimeException {
     private static final long serialVersionUID = 1;
-    final long file;
-    final int number;
+    final transient Parts parts;
 
-    Unread(long file, int number) {
+    Unread(Parts parts) {
       super(null, null, false, false);
-      this.file = file;
-      this.number = number;
+      this.parts = parts;
     }
   }
 
@@ -30,7 +28,7 @@ final class SealedReads implements Archive {
   private final Archive files;
 
   /** For the query that has the monitor. Without it, parts are read at once. */
-  private @Nullable Map<Part, byte[]> atHand;
+  private @Nullable Map<Parts, List<byte[]>> atHand;
 
   SealedReads(Object monitor, Archive files) {
     this.monitor = monitor;
@@ -39,19 +37,20 @@ final class SealedReads implements Archive {
 
   /** Runs a query that changes nothing, under the monitor. A caller that holds that keeps it. */
   <T> T query(Supplier<T> query) {
-    Map<Part, byte[]> parts = new HashMap<>();
+    Map<Parts, List<byte[]>> parts = new HashMap<>();
     while (true) {
       try {
         return queryWith(parts, query);
-      } catch (Unread wanted) {
-        parts.put(new Part(wanted.file, wanted.number), files.read(wanted.file, wanted.number));
+      } catch (Unread unread) {
+        Parts wanted = unread.parts;
+        parts.put(wanted, files.read(wanted.file, wanted.first, wanted.count));
       }
     }
   }
 
-  private <T> T queryWith(Map<Part, byte[]> parts, Supplier<T> query) {
+  private <T> T queryWith(Map<Parts, List<byte[]>> parts, Supplier<T> query) {
     synchronized (monitor) {
-      Map<Part, byte[]> outer = atHand;
+      Map<Parts, List<byte[]>> outer = atHand;
       atHand = parts;
       try {
         return query.get();
@@ -62,10 +61,11 @@ final class SealedReads implements Archive {
   }
 
   @Override
-  public byte[] read(long id, int part) {
-    byte[] bytes = atHand == null ? files.read(id, part) : atHand.get(new Part(id, part));
+  public List<byte[]> read(long id, int first, int count) {
+    Parts wanted = new Parts(id, first, count);
+    List<byte[]> bytes = atHand == null ? files.read(id, first, count) : atHand.get(wanted);
     if (bytes == null) {
-      throw new Unread(id, part);
+      throw new Unread(wanted);
     }
     return bytes;
   }

@@ -72,12 +72,20 @@ final class SealedRecords {
   }
 
   VersionRecord read(long version) {
-    int file = firstFile(last -> last.version() >= version);
-    return read(file, (int) (version - headBefore(file).version()), VersionRecord.class);
+    return read(version, 1).getFirst();
   }
 
-  private <T> T read(int file, int part, Class<T> type) {
-    return Frame.decode(type, archive.get().read(files.get(file).id(), part), "A sealed version");
+  /** That version's record and at most so many in all, to the end of its file. */
+  List<VersionRecord> read(long version, int most) {
+    int file = firstFile(last -> last.version() >= version);
+    int count = (int) Math.min(most, files.get(file).last().version() - version + 1);
+    return read(file, (int) (version - headBefore(file).version()), count, VersionRecord.class);
+  }
+
+  private <T> List<T> read(int file, int first, int count, Class<T> type) {
+    return archive.get().read(files.get(file).id(), first, count).stream()
+        .map(part -> Frame.decode(type, part, "A sealed version"))
+        .toList();
   }
 
   private int firstFile(Predicate<StoredHead> endsLateEnough) {
@@ -100,7 +108,7 @@ final class SealedRecords {
 
   private SealedVersions.Index indexOf(int file) {
     if (file != indexedFile) {
-      index = read(file, 0, SealedVersions.Index.class);
+      index = read(file, 0, 1, SealedVersions.Index.class).getFirst();
       indexedFile = file;
     }
     return index;
@@ -137,7 +145,7 @@ final class SealedRecords {
     int[] hashes = indexOf(file).loadIds();
     return IntStream.range(0, hashes.length)
         .filter(at -> hashes[at] == hash)
-        .mapToObj(at -> read(file, at + 1, VersionRecord.class));
+        .mapToObj(at -> read(file, at + 1, 1, VersionRecord.class).getFirst());
   }
 
   /** Writes the next versions' file. It changes nothing here, so it needs no lock. */

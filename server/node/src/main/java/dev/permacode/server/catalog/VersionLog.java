@@ -282,6 +282,17 @@ final class VersionLog {
         : sealed.read(version);
   }
 
+  /** That version's record, and those of the next that are quick to read with it. */
+  List<VersionRecord> read(long version, int most) {
+    return version > sealedCount() ? List.of(read(version)) : sealed.read(version, most);
+  }
+
+  /** The same as its number's head, with no read of a sealed file. */
+  Head headOf(VersionRecord record) {
+    long version = record.parent().version() + 1;
+    return version > sealedCount() ? recent(version).head : record.version().head();
+  }
+
   Optional<LoadState.Committed> committed(String loadId) {
     return find(loadId)
         .map(

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.storage.Holdings;
+import dev.permacode.storage.RepairWriter;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.Step;
 import java.util.ArrayList;
@@ -27,7 +28,10 @@ final class ShardHistory {
   /** So few versions are cheap to ask for, and a relay fetches them once for its group. */
   static final int FEW_VERSIONS = 16;
 
-  private static final int VERSIONS_PER_WINDOW = 1024;
+  private static final int VERSIONS_PER_QUESTION = 1024;
+
+  /** A repair that can't go on reads its window again at each try. */
+  private static final int VERSIONS_PER_WINDOW = 1 << 16;
 
   /** The heap that one version of one shard takes, in the reply and in the window. */
   private static final int BYTES_PER_STEP = 128;
@@ -46,6 +50,9 @@ final class ShardHistory {
   private final Machine machine;
   private final long dictionary;
 
+  /** One pass of a repair fetches no more than this, unless a single version has more. */
+  private final long stringsPerWindow;
+
   /** The history that every chain here is part of. It only ever grows. */
   private volatile Lineage lineage;
 
@@ -53,6 +60,7 @@ final class ShardHistory {
     DictionarySpec spec = holdings.spec();
     this.machine = machine;
     this.dictionary = spec.id();
+    this.stringsPerWindow = (long) RepairWriter.Gap.MOST_STRINGS * spec.shards();
     this.lineage = Lineage.empty(spec);
     this.erasures = new Erasures(machine, holdings, this::extend);
   }
@@ -105,7 +113,7 @@ final class ShardHistory {
     Map<Integer, List<Step>> steps = new HashMap<>();
     Head parent = from;
     do {
-      long fitting = Math.max(FEW_VERSIONS, roomForSteps / numbers.length);
+      long fitting = Math.clamp(roomForSteps / numbers.length, FEW_VERSIONS, VERSIONS_PER_QUESTION);
       long last = Math.min(end, parent.version() + fitting);
       for (Change change :
           learn(follow(LongStream.rangeClosed(parent.version() + 1, last).toArray(), numbers))) {
@@ -120,7 +128,9 @@ final class ShardHistory {
         roomForSteps -= change.segments().size();
         parent = change.head();
       }
-    } while (parent.version() < end && roomForSteps / numbers.length >= FEW_VERSIONS);
+    } while (parent.version() < end
+        && roomForSteps / numbers.length >= FEW_VERSIONS
+        && parent.size() - from.size() < stringsPerWindow);
     machine.seenVersions().saw(dictionary, parent);
     return new Window(from, parent, steps);
   }
@@ -181,7 +191,7 @@ final class ShardHistory {
     Map<StagingId, Long> versions = new HashMap<>();
     long last = head.version();
     for (boolean above = true; above && last > 0; ) {
-      int count = Math.clamp(head.version() - last, FEW_VERSIONS, VERSIONS_PER_WINDOW);
+      int count = Math.clamp(head.version() - last, FEW_VERSIONS, VERSIONS_PER_QUESTION);
       long first = Math.max(1, last - count + 1);
       List<Change> changes = new ArrayList<>();
       askAll(LongStream.rangeClosed(first, last).toArray(), NO_SHARDS, changes::add);
@@ -197,7 +207,7 @@ final class ShardHistory {
 
   private void askAll(long[] versions, int[] shards, Consumer<Change> each) {
     for (int done = 0; done < versions.length; ) {
-      int end = Math.min(versions.length, done + VERSIONS_PER_WINDOW);
+      int end = Math.min(versions.length, done + VERSIONS_PER_QUESTION);
       List<Change> some = learn(ask(Arrays.copyOfRange(versions, done, end), shards));
       some.forEach(each);
       done += some.size();

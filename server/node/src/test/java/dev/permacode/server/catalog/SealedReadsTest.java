@@ -33,9 +33,9 @@ class SealedReadsTest {
     }
 
     @Override
-    public byte[] read(long id, int part) {
+    public List<byte[]> read(long id, int first, int count) {
       assertThat(Thread.holdsLock(catalog)).as("a read under the monitor").isFalse();
-      return files.get(id).get(part);
+      return files.get(id).subList(first, first + count);
     }
   }
 

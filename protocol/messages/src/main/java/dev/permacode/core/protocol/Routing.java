@@ -4,7 +4,6 @@ import dev.permacode.core.Digests;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -49,11 +48,15 @@ public record Routing(Layout layout, Strikes strikes) {
 
   /** Whether a majority of the shard's holders come before this one, by their strikes. */
   public boolean isSpare(int node, int shard) {
-    return Arrays.stream(layout.holdersOf(shard))
-        .boxed()
-        .sorted(Comparator.comparingInt(strikes::of))
-        .limit(layout.spec().majority())
-        .noneMatch(holder -> holder == node);
+    int[] holders = layout.holdersOf(shard);
+    int ahead = 0;
+    boolean isPassed = false;
+    for (int holder : holders) {
+      isPassed |= holder == node;
+      int difference = strikes.of(holder) - strikes.of(node);
+      ahead += difference < 0 || (difference == 0 && !isPassed) ? 1 : 0;
+    }
+    return !isPassed || ahead >= layout.spec().majority();
   }
 
   /** Whether work should go to the node only for want of another. */
@@ -74,10 +77,14 @@ public record Routing(Layout layout, Strikes strikes) {
 
   /** Like {@link #digest}, of only those who hold a shard together with the node. */
   public long digestAround(int node) {
-    return Arrays.stream(layout.shardsOf(node))
-        .flatMap(shard -> Arrays.stream(layout.holdersOf(shard)))
-        .mapToLong(strikes::of)
-        .reduce(layout.epoch(), Digests::fold);
+    long digest = layout.epoch();
+    for (int struck : strikes.nodes()) {
+      if (isAvoided(struck)
+          && Arrays.stream(layout.shardsOf(node)).anyMatch(shard -> layout.holds(struck, shard))) {
+        digest = Digests.fold(digest, struck, strikes.of(struck));
+      }
+    }
+    return digest;
   }
 
   /** Equal for two parties when they route every shard alike, and have for as long. */

@@ -37,6 +37,18 @@ public final class Twins {
     this.left = isOff ? 0 : MOST_LOOKED_UP;
   }
 
+  /**
+   * For another stream, from one that has scanned nothing. That is far quicker than reading the
+   * spellings again.
+   */
+  public Twins(Twins fresh) {
+    this.showsStandard = fresh.showsStandard;
+    this.showsMicrosofts = fresh.showsMicrosofts;
+    this.holdsRandomOnes = fresh.holdsRandomOnes;
+    this.find = fresh.find;
+    this.left = fresh.left;
+  }
+
   /** Tells of the stream's first row that has a twin. */
   public void scan(Strings values, ObjIntConsumer<Spelling> found) {
     List<Integer> rows = new ArrayList<>();

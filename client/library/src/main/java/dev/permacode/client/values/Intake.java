@@ -9,7 +9,6 @@ import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.SpellingScan;
-import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.Twins;
 import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
@@ -34,13 +33,15 @@ public final class Intake {
 
   private record Count(Row example, long rows) {}
 
+  /** All of some rows that a verdict depends on. A tally's examples only go into messages. */
+  public record Likeness(long rows, long invalid, List<Spelling> spellings) {}
+
   private final ValueReader reader;
-  private final Spellings held;
   private final boolean exact;
   private final List<ValueKind> readAs;
   private final boolean needsSpellings;
   private final boolean spells;
-  private final boolean seeksTwins;
+  private final @Nullable Twins freshTwins;
   private final List<Source> sources = new ArrayList<>();
   private final Map<String, Count> invalidCells = new LinkedHashMap<>();
 
@@ -51,13 +52,13 @@ public final class Intake {
    */
   public Intake(ValueReader reader, RuleState state, Reading own, boolean judged) {
     Rule dictionarys = state.rule();
-    this.held = state.spellings();
     this.reader = reader;
     this.exact = own.exact();
     this.readAs = reader.rule().kind() == dictionarys.kind() ? List.of() : List.of(own.kind());
     this.needsSpellings = judged && (!dictionarys.kindGiven() || !readAs.isEmpty());
     this.spells = needsSpellings || (judged && dictionarys.watchesSpellings());
-    this.seeksTwins = judged && dictionarys.watchesSpellings() && reader.holdsAny();
+    boolean seeksTwins = judged && dictionarys.watchesSpellings() && reader.holdsAny();
+    this.freshTwins = seeksTwins ? new Twins(state.spellings(), reader::find) : null;
   }
 
   /** Whether the verdict depends on all of the spellings that the dictionary holds. */
@@ -69,6 +70,13 @@ public final class Intake {
     Source source = new Source(origin);
     sources.add(source);
     return source;
+  }
+
+  /** Far quicker than a tally of these cells. Call it only on an intake that will give none. */
+  public Likeness likenessOf(Strings cells) {
+    Source source = new Source(Origin.UNNAMED);
+    source.read(cells);
+    return new Likeness(source.rows, source.invalid, List.copyOf(source.firsts.keySet()));
   }
 
   /** Misra and Gries's count: when it is full, every cell gives up a row. */
@@ -109,7 +117,7 @@ public final class Intake {
     private final Origin origin;
     private final Map<Spelling, Row> firsts = new LinkedHashMap<>();
     private @Nullable SpellingScan spellings = spells ? new SpellingScan() : null;
-    private final @Nullable Twins twins = seeksTwins ? new Twins(held, reader::find) : null;
+    private final @Nullable Twins twins = freshTwins == null ? null : new Twins(freshTwins);
     private long rows;
     private long invalid;
 

@@ -33,6 +33,10 @@ final class AssignCall {
 
   final Deadline toRetry;
   final CompletableFuture<Answer> answer = new CompletableFuture<>();
+
+  /** In its client's {@link JoinerLink}, which guards it. */
+  long placeInQueue;
+
   private volatile boolean mayHaveCommitted;
 
   AssignCall(Strings cells, boolean invalidAsNull, List<Head> seen, Deadline toRetry) {

@@ -15,22 +15,34 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.values.Reading;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
  * A client's way to its dictionary's joiner. It gathers calls into requests, and sees each request
  * through: to another joiner if one fails, and to the client's own loads if none will have it.
+ *
+ * <p>Calls that a full joiner turns away go back to their places in the queue, and the client then
+ * keeps only as much in flight as was let in. Sending them all again would spend the joiner's time
+ * just when it has least.
  */
 final class JoinerLink {
   /** Keeps a request off the connection and the queue that large loads fill. */
   private static final int USUAL_REQUEST_WEIGHT = 96 << 10;
 
+  private static final int HEAVIEST_REQUEST = SharedLoads.MOST_WEIGHT / 8;
   private static final int MOST_REQUESTS_IN_FLIGHT = 32;
+  private static final long MOST_WEIGHT_IN_FLIGHT =
+      (long) MOST_REQUESTS_IN_FLIGHT * HEAVIEST_REQUEST;
+
+  /** So much weight must be answered for each byte more that may be in flight. */
+  private static final int ANSWERED_PER_GROWTH = 8;
+
   private static final Duration LONGEST_GATHERING = Duration.ofMillis(50);
   private static final Duration PAUSE_BEFORE_A_RETRY = Duration.ofMillis(50);
 
@@ -43,9 +55,13 @@ final class JoinerLink {
   private final String credential;
   private final Consumer<List<AssignCall>> ownLoads;
   private final Signal changed;
-  private final Queue<AssignCall> waiting = new ArrayDeque<>();
+  private final Queue<AssignCall> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(call -> call.placeInQueue));
+  private long nextPlace;
   private long waitingWeight;
   private int inFlight;
+  private long weightInFlight;
+  private long weightAllowed = MOST_WEIGHT_IN_FLIGHT;
   private boolean isGathering;
 
   JoinerLink(
@@ -63,14 +79,21 @@ final class JoinerLink {
   }
 
   void add(AssignCall call) {
+    synchronized (this) {
+      call.placeInQueue = nextPlace++;
+    }
+    enqueue(List.of(call));
+  }
+
+  private void enqueue(List<AssignCall> calls) {
     boolean starts;
     boolean isFull;
     synchronized (this) {
-      waiting.add(call);
-      waitingWeight += call.weight();
+      waiting.addAll(calls);
+      waitingWeight += weightOf(calls);
       isFull = waitingWeight >= USUAL_REQUEST_WEIGHT;
-      starts = !isGathering;
-      isGathering = true;
+      starts = !isGathering && !calls.isEmpty();
+      isGathering |= starts;
     }
     if (starts) {
       scheduler.execute(this::gatherAndSend);
@@ -98,9 +121,28 @@ final class JoinerLink {
     } finally {
       synchronized (this) {
         inFlight--;
+        weightInFlight -= weightOf(calls);
       }
       changed.raise();
     }
+  }
+
+  private static long weightOf(List<AssignCall> calls) {
+    long weight = 0;
+    for (AssignCall call : calls) {
+      weight += call.weight();
+    }
+    return weight;
+  }
+
+  private synchronized void noteAnswered(List<AssignCall> calls) {
+    weightAllowed =
+        Math.min(MOST_WEIGHT_IN_FLIGHT, weightAllowed + weightOf(calls) / ANSWERED_PER_GROWTH);
+  }
+
+  private synchronized void noteTurnedAway(List<AssignCall> calls) {
+    weightAllowed =
+        Math.max(USUAL_REQUEST_WEIGHT, Math.min(weightAllowed, weightInFlight) - weightOf(calls));
   }
 
   private synchronized Duration gatheringTime() {
@@ -112,15 +154,14 @@ final class JoinerLink {
   }
 
   private synchronized boolean hasRoomInFlight() {
-    return inFlight < MOST_REQUESTS_IN_FLIGHT;
+    return inFlight < MOST_REQUESTS_IN_FLIGHT && weightInFlight < weightAllowed;
   }
 
   /** Returns whether any call is left. Under backlog, requests grow. */
   private synchronized boolean takeInto(List<AssignCall> calls) {
-    long most =
-        Math.min(
-            SharedLoads.MOST_WEIGHT / 8,
-            Math.max(USUAL_REQUEST_WEIGHT, waitingWeight / (MOST_REQUESTS_IN_FLIGHT - inFlight)));
+    long share = waitingWeight / (MOST_REQUESTS_IN_FLIGHT - inFlight);
+    long room = Math.min(HEAVIEST_REQUEST, weightAllowed - weightInFlight);
+    long most = Math.max(USUAL_REQUEST_WEIGHT, Math.min(share, room));
     long weight = 0;
     do {
       weight += waiting.element().weight();
@@ -128,6 +169,7 @@ final class JoinerLink {
     } while (!waiting.isEmpty() && weight + waiting.element().weight() <= most);
     waitingWeight -= weight;
     inFlight++;
+    weightInFlight += weight;
     isGathering = !waiting.isEmpty();
     return isGathering;
   }
@@ -152,6 +194,10 @@ final class JoinerLink {
         return;
       }
       scheduler.sleep(scheduler.randomUpTo(PAUSE_BEFORE_A_RETRY).plus(PAUSE_BEFORE_A_RETRY));
+      if (tried.wasTurnedAway) {
+        enqueue(calls);
+        return;
+      }
     }
   }
 
@@ -161,6 +207,7 @@ final class JoinerLink {
     private final JoinerChoice choice;
     private final int node;
     final List<AssignCall> unsettled = new ArrayList<>();
+    boolean wasTurnedAway;
     PermacodeException trouble =
         PermacodeException.unavailable(
             "The node that joins this dictionary's calls has no room for more. Send fewer, or raise the nodes' --memory.");
@@ -210,11 +257,14 @@ final class JoinerLink {
 
     private void settle(List<AssignCall> calls, AssignedCalls answer) {
       if (answer.isBusy()) {
+        wasTurnedAway = true;
+        noteTurnedAway(calls);
         unsettled.addAll(calls);
         return;
       } else if (answer.revision() > shardMap.topology().revision()) {
         shardMap.refreshSoon();
       }
+      noteAnswered(calls);
       answer.versions().forEach(shardMap.seen::note);
       List<AssignCall> handedBack = new ArrayList<>();
       for (int index = 0; index < calls.size(); index++) {

@@ -20,6 +20,10 @@ final class JoinerPlants {
               "test JoinerTest afterALostAnswerNoFailureSaysThatNothingWasCommitted",
               new Edit("client.JoinerLink", "calls.forEach(AssignCall::noteLostTry);", "")),
           new Plant(
+              "a client sends a full joiner as much again",
+              "test JoinerTest aClientThatIsTurnedAwaySendsLittleAgain",
+              new Edit("client.JoinerLink", "noteTurnedAway(calls);", "")),
+          new Plant(
               "a joiner ignores the versions that its caller has seen",
               "test JoinerTest aCallerThatHasSeenALostVersionGetsNoCodes",
               new Edit("client.Joiner", "request.seen()", "List.of()")),

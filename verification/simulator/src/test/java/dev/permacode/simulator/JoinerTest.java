@@ -42,6 +42,7 @@ class JoinerTest extends ScriptedCluster {
   private final List<CompletableFuture<Assigned>> answers = new ArrayList<>();
   private Duration slowest = Duration.ZERO;
   private int busyAnswers;
+  private int callsSent;
   private int ids;
 
   /** A client of its own. */
@@ -68,7 +69,8 @@ class JoinerTest extends ScriptedCluster {
           @Override
           public void request(SimProcess from, SimProcess to, Request<?> request) {
 
-            if (request instanceof NodeRequest.Assign) {
+            if (request instanceof NodeRequest.Assign assign) {
+              callsSent += assign.calls().size();
               askedToJoin.add(to.name());
             } else if (request instanceof CatalogRequest.Begin) {
               writers.add(from.name());
@@ -223,6 +225,19 @@ class JoinerTest extends ScriptedCluster {
     assertThat(busyAnswers).isPositive();
     assertThat(askedToJoin).containsOnly(joiner().process().name());
     assertThat(spilledBy).isEmpty();
+  }
+
+  @Test
+  void aClientThatIsTurnedAwaySendsLittleAgain() {
+    Producer producer = new Producer();
+    List<Strings> calls = Stream.generate(() -> Strings.of(fresh(20))).limit(12_000).toList();
+    answers.addAll(
+        producer.client.call(
+            _ -> calls.stream().map(producer.dictionary::getOrAssignAsync).toList()));
+
+    assertAllAnswered();
+    assertThat(busyAnswers).isPositive();
+    assertThat(callsSent).isLessThan(2 * calls.size());
   }
 
   @Test

@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Joiners {
   /** The message, its cells, the load's packed strings, and the codes. */
-  private static final int COPIES_OF_A_CALL = 4;
+  private static final int COPIES_OF_A_ROW = 4;
 
   private static final long HEAVIEST_REQUEST = 2 << 20;
   private static final Duration KEPT_WHILE_IDLE = Duration.ofSeconds(10);
@@ -80,7 +80,8 @@ public final class Joiners {
     Topology topology = membership.topologyOf(request.dictionary());
     Joiner joiner = joinerFor(request.terms(), topology);
     Budget.Lease room = memory.lease();
-    if (!admit(request.id(), room, COPIES_OF_A_CALL * weight)) {
+    long ofRows = weight - request.calls().size() * CallRows.weight(0, 0);
+    if (!admit(request.id(), room, weight + (COPIES_OF_A_ROW - 1) * ofRows)) {
       return CompletableFuture.completedFuture(AssignedCalls.BUSY);
     }
     // Otherwise waiting calls could leave the port no room for the offers of their own load.
@@ -106,13 +107,12 @@ public final class Joiners {
     }
   }
 
-  /** One request can always wait, so that even the least heap makes progress. */
+  /** Any room at all lets a request in, so small ones can't starve a large one. */
   private synchronized boolean admit(long id, Budget.Lease room, long bytes) {
-    if (waiting.isEmpty()) {
-      room.overdraw(bytes);
-    } else if (!room.grow(bytes)) {
+    if (memory.freeBytes() <= 0) {
       return false;
     }
+    room.overdraw(bytes);
     waiting.merge(id, 1, Integer::sum);
     return true;
   }

@@ -40,6 +40,26 @@ So lookups read the last load's own version, and only calls that are known there
 - The joiner's load runs under its caller's timeout, rounded down to a power of two. With one fixed timeout, an impatient caller would never hear why loads wait.
 - A copy of a request that the network itself made can commit after its original was refused. TCP makes none, so nothing guards against it, and the simulator excuses such callers.
 
+### A call for each row
+
+Flink makes 23,000 calls a second of one row, where the benchmark's default is 460 of 50. The first run like that fell behind from a cold start on four cores, and calls timed out although the joiner kept committing. There were four causes.
+
+| Cause | Change |
+|---|---|
+| A full joiner said "busy", and each client sent all 32 of its requests again every 75 ms, each of up to 1 MiB. | The calls go back to their places in the client's queue. The client keeps only as much in flight as was let in, and an eighth more after each answer. |
+| A request had to fit whole, so small ones could starve a large one. | Any free room lets a request in. |
+| A call's fixed 512 bytes were counted four times, like its rows. | They count once, so three times as many calls of one row can wait. |
+| Screening took 17 µs a call, on the load's own thread. | A call is tallied only if no like one has been judged. |
+
+The same run then caught up and answered every call. The changes were not timed singly.
+
+### The wait at a load's beginning
+
+A load begins on the head, and waits until the witness has that. A lone stream never meets this wait, since its last load has ended. Beside other loads it costs up to two of the witness's requests.
+
+The trial began on the newest witnessed version instead. That was not built, because of an erasure's check. `LoadBases` takes each attempt to know all strings of the head that it opened at.
+A slow load with an earlier base could stage an erased string after the check had passed. The pulse would have to carry the witnessed size too.
+
 ## Years of versions
 
 Four versions a second are 126 million a year. Two things grew with them on the heap.
@@ -52,6 +72,29 @@ Four versions a second are 126 million a year. Two things grew with them on the 
 Leaving a stream's ids out of the index altogether was the first idea, since nobody reruns them. But a joiner that is paused past a seal asks for its own load by its id, and would have been told for certain that it had not committed.
 
 Still growing: about 100 bytes for each sealed file, which has some 800 of a stream's versions; 4 bytes for each id that a user chose; and the records on disk, which are not thinned.
+
+### Repairs and restores
+
+A restore of a million forged versions, of three strings each, took 592 s and 1,805 core-seconds on three nodes that shared four cores. A repair's pass took 1,024 versions, however few strings they had,
+and paid for a request to each shard, a file and its merges. The leader also opened a sealed file twice for each version that a node asked about.
+
+A pass now takes up to 65,536 versions, while they fit the heap's share and one file. Sealed records that follow each other are read 64 at a time.
+
+### Why the records are not thinned
+
+A stream's version at 256 shards has about 2,830 bytes: 2,048 of shards' digests, 384 of shards' numbers, 256 of counts, and 140 of its own. That is 0.36 TB a year, or under a tenth of one copy of that year's strings.
+The digests are random, so no coding reaches 0.1 TB. With each shard's digest only once in 16 versions, and a bitmap of shards, a version would have about 560 bytes, or 0.07 TB.
+
+Each of these uses a shard's digest at any version, and would have to do without:
+
+| Use | Without the digest |
+|---|---|
+| A start confirms each merged slab by the digest at its last version. | Only a later slab could vouch for it, and a node that is behind has none. |
+| A staged slab gets its codes once its drops come to the digest. A small one between two full files is never merged, so every start does that again. | A wrong rebase would be served until the chain reached the next digest. Sixteen versions would have to be adopted as one. |
+| A repair's slab ends wherever its window, its size or a sound slab stops it. | It would have to run on to a digest, over slabs that the node has. |
+| A backup cuts its work at any segment, and a restore may end at any version. | Both would have to work digests out from the strings. |
+
+The first two would weaken the proof of a miss (R4) on the path that every start takes. So it was left, and the target is missed. A dictionary that is only streamed into can have fewer shards: the records shrink in proportion.
 
 ## Upkeep after each commit
 

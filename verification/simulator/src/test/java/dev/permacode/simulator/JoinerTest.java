@@ -149,6 +149,16 @@ class JoinerTest extends ScriptedCluster {
   }
 
   @Test
+  void aStreamWaitsForADistantWitnessOnceInEachLoad() {
+    List<Producer> producers = producers(10);
+    cluster.witness.slowDown(Duration.ofMillis(100));
+    stream(producers, SECOND.multipliedBy(3));
+
+    assertAllAnswered();
+    assertThat(slowest).isLessThan(Duration.ofMillis(900));
+  }
+
+  @Test
   void aLoneCallerDoesNotWaitForThePace() {
     Producer lone = new Producer();
     for (int call = 0; call < 10; call++) {

@@ -61,6 +61,10 @@ final class WitnessKeeper {
   private final Standing standing;
   private final WitnessRound round;
   private final Signal news;
+
+  /** Wakes the keeper alone. By {@link #news}, each of 250 writers would wake all the others. */
+  private final Signal calls;
+
   private final AtomicLong requests = new AtomicLong(1);
 
   /** The last entry of the log that a request has waited for the witness to have. */
@@ -107,6 +111,7 @@ final class WitnessKeeper {
     this.standing = new Standing(catalog);
     this.round = new WitnessRound(office, pulses.sightings, witness);
     this.news = new Signal(office.scheduler);
+    this.calls = new Signal(office.scheduler);
   }
 
   void run() {
@@ -116,7 +121,7 @@ final class WitnessKeeper {
       Deadline pause =
           new Deadline(office.scheduler, last.state() == WitnessState.UP ? LONGEST_IDLE : TICK);
       while (office.isHeld()
-          && !news.await(() -> requests.get() > request || isBehind() || pause.passed(), TICK)) {
+          && !calls.await(() -> requests.get() > request || isBehind() || pause.passed(), TICK)) {
         office.rest.await();
       }
     }
@@ -222,8 +227,13 @@ final class WitnessKeeper {
 
   /** Sets about recording what has just been committed. */
   void hurry() {
-    office.rest.end();
+    call();
     news.raise();
+  }
+
+  private void call() {
+    office.rest.end();
+    calls.raise();
   }
 
   PermacodeException whyLoadsWait() {
@@ -265,7 +275,7 @@ final class WitnessKeeper {
     if (condition.getAsBoolean()) {
       return true;
     } else if (!hangs()) {
-      hurry();
+      call();
       news.await(() -> condition.getAsBoolean() || !last.trouble().isEmpty(), PATIENCE);
     }
     return condition.getAsBoolean();

@@ -61,14 +61,19 @@ public final class BlockReader {
     add(data.bytes(), at, into);
   }
 
-  /**
-   * Whether one string is packed just as one of another block is. If not, they may still be the
-   * same.
-   */
-  public boolean isPackedAs(
-      Window offsets, Window data, long offset, int index, OpenBlock other, int otherIndex) {
+  /** Whether one string equals one of another block. With labels it says no, though they may. */
+  public boolean isPlainlyEqual(
+      Window offsets,
+      Window data,
+      long offset,
+      int index,
+      OpenBlock other,
+      int otherIndex,
+      Strings room) {
     int at = show(offsets, data, offset, index);
-    return header.labels == null && isPackedAs(data.bytes(), at, other, otherIndex);
+    return header.labels == null
+        && (isPackedAs(data.bytes(), at, other, otherIndex)
+            || (!other.hasLabels() && unpacksAs(data.bytes(), at, other, otherIndex, room)));
   }
 
   private boolean isPackedAs(byte[] bytes, int at, OpenBlock other, int otherIndex) {

@@ -4,7 +4,6 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,7 @@ public final class Shapes {
   static final int NO_SHAPE = -1;
 
   /** Most blocks have the same few tables, which are slow to parse and would fill the heap. */
-  private static final Map<ByteBuffer, Shapes> PARSED = new ConcurrentHashMap<>();
+  private static final Map<Encoded, Shapes> PARSED = new ConcurrentHashMap<>();
 
   /** Each of a load's writers has a table or two. One takes about 10 KB. */
   private static final int MAX_PARSED = 512;
@@ -46,6 +45,21 @@ public final class Shapes {
 
   private final Map<Integer, Shapes> firsts = new ConcurrentHashMap<>();
   private volatile Kernels.@Nullable Packing packing;
+
+  /** A ByteBuffer hashes a byte at a time, and each small piece has a table. */
+  @SuppressWarnings("ArrayRecordComponent") // It compares their contents.
+  private record Encoded(byte[] bytes, int start, int end) {
+    @Override
+    public int hashCode() {
+      return Bytes.checksum(bytes, start, end - start);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Encoded it
+          && Arrays.equals(bytes, start, end, it.bytes, it.start, it.end);
+    }
+  }
 
   Shapes(Shape... shapes) {
     this.shapes = shapes;
@@ -81,7 +95,7 @@ public final class Shapes {
   }
 
   static Shapes parse(byte[] bytes, int start, int end) {
-    Shapes known = PARSED.get(ByteBuffer.wrap(bytes, start, end - start));
+    Shapes known = PARSED.get(new Encoded(bytes, start, end));
     if (known != null) {
       return known;
     }
@@ -95,7 +109,7 @@ public final class Shapes {
       PARSED.clear();
     }
     Shapes parsed = new Shapes(shapes);
-    PARSED.put(ByteBuffer.wrap(parsed.encoded), parsed);
+    PARSED.put(new Encoded(parsed.encoded, 0, parsed.encoded.length), parsed);
     return parsed;
   }
 

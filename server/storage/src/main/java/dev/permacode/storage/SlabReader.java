@@ -80,7 +80,8 @@ final class SlabReader {
   boolean holdsPacked(int ordinal, OpenBlock strings, int index) {
     BlockReader header = enterBlockOf(ordinal);
     return !(fromDisk && header.hasOffsets())
-        && header.isPackedAs(offsets, data, blockOffset, indexInBlock(ordinal), strings, index);
+        && header.isPlainlyEqual(
+            offsets, data, blockOffset, indexInBlock(ordinal), strings, index, stored);
   }
 
   /** The ordinal after the last of the block that has this one. */

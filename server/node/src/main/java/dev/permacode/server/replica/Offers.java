@@ -42,8 +42,14 @@ final class Offers {
   private static final int CROWD = 8;
 
   private static final int STRINGS_WORTH_A_SEARCH = 8192;
+
+  /**
+   * Twice a shard's hour on 250 machines. A search for a quarter of one reads half of the index.
+   */
+  private static final int STRINGS_THAT_END_GATHERING = 32_768;
+
   private static final Duration GAP_THAT_ENDS_GATHERING = Duration.ofMillis(10);
-  private static final int MOST_GAPS = 15;
+  private static final int MOST_GAPS = 30;
 
   /** Pieces that may be searched together. */
   record Target(int shard, Head base) {}
@@ -93,6 +99,7 @@ final class Offers {
   private boolean gathering;
   private long arrivals;
   private long searched;
+  private long nanosWaitedByChoice;
 
   /** So many of the oldest queues have had their gathering. */
   private int gathered;
@@ -143,7 +150,7 @@ final class Offers {
   }
 
   private synchronized boolean hasThinQueues() {
-    return count.read().waiting() < (long) STRINGS_WORTH_A_SEARCH * queues.size();
+    return count.read().waiting() < (long) STRINGS_THAT_END_GATHERING * queues.size();
   }
 
   /** Small pieces wait for their shard's search to end, or each would read the same pages again. */
@@ -169,6 +176,7 @@ final class Offers {
       for (int gap = 0; gap < MOST_GAPS && seen != arrivals() && hasThinQueues(); gap++) {
         seen = arrivals();
         scheduler.sleep(GAP_THAT_ENDS_GATHERING);
+        noteGap();
       }
     } finally {
       synchronized (this) {
@@ -177,6 +185,10 @@ final class Offers {
       }
       startTurns();
     }
+  }
+
+  private synchronized void noteGap() {
+    nanosWaitedByChoice += searching.isEmpty() ? GAP_THAT_ENDS_GATHERING.toNanos() : 0;
   }
 
   private synchronized CompletableFuture<byte[]> enqueue(Waiting piece) {
@@ -319,5 +331,13 @@ final class Offers {
 
   Work work() {
     return count.read();
+  }
+
+  /** The same without the time spent on gathering, which a stand-in would not need again. */
+  synchronized Work pace() {
+    Work all = count.read();
+    long busyNanos = Math.max(0, all.busyNanos() - nanosWaitedByChoice);
+    return new Work(
+        all.waiting(), all.running(), all.done(), busyNanos, all.stillNanos(), all.bytesRead());
   }
 }

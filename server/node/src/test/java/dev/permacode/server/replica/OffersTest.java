@@ -89,6 +89,16 @@ class OffersTest extends InlineScheduler {
   }
 
   @Test
+  void anHoursPiecesShareOneSearchWhileTheyKeepComing() {
+    IntStream.rangeClosed(1, 8).forEach(run -> offer(run, 0, 1, 5));
+    runThreads();
+    offer(9, 0, 1, 700);
+    IntStream.range(10, 34).forEach(run -> whileWaiting.add(() -> offer(run, 0, 1, 700)));
+    runThreads();
+    assertThat(runsOfEachSearch.getLast()).hasSize(25);
+  }
+
+  @Test
   void aGroupIsNoLargerThanABlock() {
     IntStream.of(1, 2, 3).forEach(run -> offer(run, 0, 1, 30_000));
     runThreads();

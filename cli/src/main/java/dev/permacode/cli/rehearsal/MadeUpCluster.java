@@ -30,7 +30,6 @@ public final class MadeUpCluster implements AutoCloseable {
   static final int SHARDS = 32;
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final Duration LOOK_AT_COMPILERS_EVERY = Duration.ofMillis(20);
-  private static final Duration LONGEST_WAIT_FOR_COMPILERS = Duration.ofSeconds(2);
 
   /** Only sizes buffers and threads as on a real node. The loads are too small to use it. */
   private static final long HEAP_BYTES = 512 << 20;
@@ -41,11 +40,13 @@ public final class MadeUpCluster implements AutoCloseable {
   private final List<NodeProcess> nodes = new ArrayList<>();
   private final NettyTransport transport;
   private final PortSecurity security;
+  private final Duration longestWaitForCompilers;
   private final Address seed;
   private final List<Address> addresses = new ArrayList<>();
   final Permacode client;
 
-  MadeUpCluster(PortSecurity security) throws IOException {
+  MadeUpCluster(PortSecurity security, Duration longestWaitForCompilers) throws IOException {
+    this.longestWaitForCompilers = longestWaitForCompilers;
     this.security = security;
     this.seed = freeAddress();
     this.transport = new NettyTransport(1, security.credential().orElse(null));
@@ -98,7 +99,7 @@ public final class MadeUpCluster implements AutoCloseable {
   /** A busy compiler gives methods code that gathers no profile, and the real loads finish them. */
   void awaitCompilers() {
     Compilers compilers = Compilers.ofThisProcess();
-    Deadline patience = new Deadline(scheduler, LONGEST_WAIT_FOR_COMPILERS);
+    Deadline patience = new Deadline(scheduler, longestWaitForCompilers);
     while (compilers.areBusy() && !patience.passed()) {
       scheduler.sleep(LOOK_AT_COMPILERS_EVERY);
     }

@@ -8,7 +8,7 @@ import dev.permacode.core.strings.Strings;
 import java.util.SplittableRandom;
 
 /** What a node rehearses: first loads, and then hours from crowds of writers and from one. */
-final class NodeScript implements Rehearsal.Script {
+record NodeScript(int rounds) implements Rehearsal.Script {
   private static final int HANDSHAKES = 300;
   private static final int CROWD = 64;
 
@@ -20,6 +20,12 @@ final class NodeScript implements Rehearsal.Script {
   @Override
   public void play(MadeUpCluster cluster) {
     cluster.shakeHands(HANDSHAKES);
+    for (int round = 0; round < rounds; round++) {
+      playRound(cluster);
+    }
+  }
+
+  private static void playRound(MadeUpCluster cluster) {
     for (MadeUpIds ids : MadeUpIds.values()) {
       try (Hours wide = new Hours(cluster, ids, MadeUpCluster.SHARDS)) {
         wide.load(1, 1, 400_000);

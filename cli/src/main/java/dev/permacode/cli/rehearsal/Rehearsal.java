@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 public final class Rehearsal implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Rehearsal.class.getName());
 
-  /** Smaller clusters' loads are too short for a rehearsal's 40 core-seconds to pay. */
+  /** Smaller clusters' loads are too short for a rehearsal's 60 core-seconds to pay. */
   private static final int LEAST_NODES = 8;
 
   private static final long LEAST_BYTES_OF_A_NODE = 256 << 20;
@@ -38,6 +38,10 @@ public final class Rehearsal implements AutoCloseable {
   /** Each of its looks is a question to the leader. */
   private static final Duration LATEST_FOR_A_WORKER = Duration.ofMinutes(1);
 
+  /** After one, the first day's hours still spend a tenth of their time on compiling. */
+  private static final int ROUNDS_OF_A_NODE = 2;
+
+  private static final Duration WAIT_FOR_COMPILERS = Duration.ofSeconds(2);
   private static final Duration LOOK_FOR_WORK_EVERY = Duration.ofMillis(20);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(250);
   private static final Duration LONGEST_CLEARING_AWAY = Duration.ofSeconds(5);
@@ -56,7 +60,7 @@ public final class Rehearsal implements AutoCloseable {
         LATEST_FOR_A_NODE,
         () -> node.unready().isEmpty() && isLarge(node.clusterSize(), node.storedBytes()),
         node::hasMetALoad,
-        new NodeScript());
+        new NodeScript(ROUNDS_OF_A_NODE));
   }
 
   /** {@code status} may fail, and {@code hasWorked} says whether any job has come yet. */
@@ -123,7 +127,7 @@ public final class Rehearsal implements AutoCloseable {
     FutureTask<Boolean> play =
         new FutureTask<>(
             () -> {
-              try (MadeUpCluster cluster = new MadeUpCluster(security)) {
+              try (MadeUpCluster cluster = new MadeUpCluster(security, WAIT_FOR_COMPILERS)) {
                 script.play(cluster);
                 return true;
               }

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RehearsalTest {
   @Test
   void aNodesScriptPlaysToItsEnd() throws IOException {
-    try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY)) {
-      new NodeScript().play(cluster);
+    try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY, Duration.ZERO)) {
+      new NodeScript(1).play(cluster);
       assertThat(cluster.client.status().history().committed()).isPositive();
       assertThat(cluster.client.list()).isEmpty();
     }
@@ -30,7 +30,7 @@ class RehearsalTest {
 
   @Test
   void aWorkersScriptPlaysToItsEndAndLeavesNoFile(@TempDir Path spill) throws IOException {
-    try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY)) {
+    try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY, Duration.ZERO)) {
       new WorkerScript(spill, List.of(), Commands::run).play(cluster);
       assertThat(cluster.client.status().history().committed()).isPositive();
       assertThat(cluster.client.list()).isEmpty();

@@ -4,3 +4,93 @@
 
 The same rows cost 36 core-seconds on one machine and 325 on 250, where the hour takes 2.7 s. [Most of that](many-workers.md#the-last-run-at-c64d2abd) is waiting for the slowest machine, and for cold code.
 `bin/bench fleet` shows a fleet's costs on eight cores: four nodes each get the strings, the rows and the 4,000 small pieces that one of 250 has.
+
+Unless another machine is named, figures are from eight cores of a shared Xeon whose other cores were all busy, with every code checked. One run can differ from the next by a fifth.
+So most changes were compared between the nodes of one cluster (`--each-node`), which meet the same noise, and differences of under a twentieth mean nothing.
+
+## The first look
+
+The first build had early moves, shared slices and a short rehearsal. Each column is one run of 10 hours to warm up and 12 that count, and two of each mishap.
+
+| | f77c00bd | The first build | Target |
+|---|---|---|---|
+| A healthy hour, s | 0.64 | 0.71 | |
+| A node's mean core-seconds | 0.79 | 0.81 | 0.45 |
+| A node that runs an eighth of the time, times the usual | 2.9, 2.5 | 1.3, 1.7 | 1.5 |
+| A node frozen; the leader, s | 1.8, 1.6; 2.0, 1.7 | 1.3, 1.0; 1.7, 1.4 | 2.0 |
+| A node killed; the leader, s | | 1.3, 1.1; 1.5, 1.3 | 2.0 |
+| The first hour after a restart, times the usual | 4.5, 5.1 | 3.0, 2.9 | 1.5 |
+
+So early moves worked, shared slices gained nothing that showed, and the rehearsal did half of its job.
+
+## Early moves
+
+In a load of several parts, the leader asks each node for its pace every 25 ms (`Lookout`). A node that is silent or far behind for 100 ms, or for as long as the move would take, gets a strike if its stand-ins have everything in memory (`EarlyMoves`).
+No stand-in is judged, and at most an eighth of the nodes are avoided, so strikes can't cascade. The simulator's storms reach such moves (`WORK_MOVED_EARLY`), and so does its drill of erasures, imports, renames and restores.
+
+The rule doesn't help workers that share files. They contribute to one part, so the leader hears of them only once all have delivered. Nor can anyone stand in for a slow worker that reads its own files.
+While other programs took half of the rig's cores, 3 of 20 hours with no mishap had a strike. Those nodes were probably behind indeed, and it cost time only.
+
+## The first hour
+
+| Found | How | Change | Gain |
+|---|---|---|---|
+| The first search checked every index run that the node had found on its disk | A third of that hour's samples | The node checks them while it is idle | 4.4 core-seconds to 2.7, with the next two rows |
+| That check ran in the interpreter for 2 s | The compiler's log. A method with a profile from the training run skips the quick compiler, and waits for the optimising one, whose queue was long | `-XX:-AOTReplayTraining` on two cores | Not alone. In later hours none: 0.80 against 0.78 |
+| The rehearsal left 8,000 methods in code that gathers no profile, because the compiler's queue was long. Real hours then compiled them twice more | The same log | `Tier3DelayOn`, and the rehearsal waits for the compiler between its loads | Interpreted and unoptimised code fell to 3% of a node's samples |
+| Its shards were too small for tagged pages or scattered hits | Reading | It has one shard of 800,000 strings | Not alone |
+| A thousand handshakes | The profile | Workers connect between loads, and so do the rig's writers now. This changes the benchmark: `--connect-late` is the old way | 2.9 times the usual to 1.7, with all of the above |
+| Each writer that waited for the witness woke all the others | 9% of the leader's samples, in the commit | Waiters wake only the keeper. Relays spare a real fleet most of this | Not timed alone |
+
+A wrong guess was to lower both compilers' priority after the rehearsal. Code that had been thrown away then stayed in the interpreter. Only the optimising compiler gives way now, which [gained 0.14 s on real machines](many-workers.md#two-last-questions).
+
+## The compiler's flags on two cores
+
+[The earlier flags](hour-at-scale.md#the-compiler) made a node compile early, little and once, since it did so during its loads. With a rehearsal each of them loses.
+Each group of rows is one cluster, and each figure a node's median over 10 to 14 hours.
+
+| A node | Core-seconds | Of which compiling |
+|---|---|---|
+| No traps, as before | 0.99 | 0.13 |
+| **Traps** | 0.87 | 0.10 |
+| One trap for each method | 0.86 | 0.13 |
+| | | |
+| Traps, and half the inlining as before | 0.80 | 0.06 |
+| **The usual inlining** | 0.70 | 0.06 |
+| | | |
+| Thresholds an eighth as high, as before | 0.62 | 0.09 |
+| The usual thresholds | 0.68 | 0.08 |
+| **The usual thresholds, and the rehearsal played twice** | 0.60 | 0.04 |
+
+Without traps the compiler also gives up intrinsics that need them. Each copy from the cache called `Array.getLength` through JNI.
+Low thresholds compile code that runs 50 times an hour, for 4 ms a method and no gain.
+
+Workers on two cores get the same flags, and no vectors: all of a fleet's workers took those up in the same hour, for 1.6 core-seconds each. Their hours were not timed.
+
+## A node's share
+
+These are shares of a warm node's samples, before the changes below. No method has over 3%, apart from copying pages out of the cache, which has 8%.
+
+| Stage | % |
+|---|---|
+| The first search: probing runs; comparing strings | 9; 13 |
+| The second search | 7 |
+| Opening 4,000 pieces, merging them, and answering | 10 |
+| Staging and copying | 8 |
+| Merging packs; merging runs; warming the cache | 8; 5; 2 |
+| 500 calls: sockets, TLS, codec and dispatch | 15 |
+| The compiler; the collector; all else | 12; 1; 10 |
+
+| Change | Why | Gain |
+|---|---|---|
+| A crowd's pieces gather for up to 300 ms and 32,768 strings a shard, from 150 and 8,192 | A shard was searched three times or more, and a search for a quarter of its keys reads half of its index | Not timed alone |
+| A hit is compared in one step | It was located twice and copied once, whenever its writer had other shapes | Those steps were 3% of the samples |
+| Tables of shapes are found by a checksum, and share their shapes | Each piece's table was hashed twice, a byte at a time | 1% of the samples |
+| A node merges its hours' packs once it has 8 to 12, by its id | All nodes merged in the same eighth hour | The worst hour's mean falls from 0.6 core-seconds more to about 0.15. The total is the same |
+
+| Weighed, and not built | Why not |
+|---|---|
+| Small pieces with no table of shapes | The worker would unpack what the node no longer does, and send 37% more. That moves the cost out of the rig's sight |
+| Leaving files of 5 MB unmerged | It puts the same merges off until after any benchmark |
+| Planning no reads when all is cached | 2% of the samples, and a wrong guess costs a read for each hit |
+| Telling the node how many writers to wait for | It changes the protocol. Their pieces come about 1 ms apart, so a gap of 10 ms tells as well |

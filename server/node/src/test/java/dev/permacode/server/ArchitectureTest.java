@@ -31,6 +31,7 @@ class ArchitectureTest {
           "LowThread",
           "ReadsFirst",
           "ProcessorShare",
+          "Compilers",
           "LocalDisk",
           "DirectDisk",
           "Headroom",
@@ -60,7 +61,7 @@ class ArchitectureTest {
           | java\\..*Random\\..* | .*\\.(random|randomUUID|shuffle)
           | java\\.io\\.(File|FileInputStream|FileOutputStream|RandomAccessFile)\\..*
           | java\\.nio\\.(file\\.Files|channels)\\..* | java\\.net\\..* | dev\\.permacode\\.net\\..*
-          | dev\\.permacode\\..*\\.(SystemScheduler|ReadsFirst|ProcessorShare|LocalDisk|DirectDisk|FirstFormat)\\..*
+          | dev\\.permacode\\..*\\.(SystemScheduler|ReadsFirst|ProcessorShare|Compilers|LocalDisk|DirectDisk|FirstFormat)\\..*
           """,
           Pattern.COMMENTS);
 

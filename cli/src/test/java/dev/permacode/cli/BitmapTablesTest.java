@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -173,6 +175,141 @@ final class BitmapTablesTest extends Workbench {
   }
 
   @Test
+  void listsSpansAndPairsAreThoseOfTheRows() throws Exception {
+    writeDays();
+    assertThat(count("tables", "--where=campaign in (0, 3,'11')", "--where=day not in (8, 10)"))
+        .isEqualTo(
+            codes(it -> Set.of(0, 3, 11).contains(it.campaign) && it.day % 2 == 1).size() + "\n");
+
+    StringBuilder curve = new StringBuilder();
+    for (int day : List.of(9, 10, 11)) {
+      for (String country : List.of("de", "fr")) {
+        Set<Long> kept = new HashSet<>(codes(it -> it.day == 8 && it.country.equals(country)));
+        kept.retainAll(codes(it -> it.day == day && it.country.equals(country)));
+        curve.append(day + "\t" + country + "\t" + kept.size() + "\n");
+      }
+    }
+    assertThat(
+            count(
+                "tables",
+                "--set=a:day=8",
+                "--set=b:day>8",
+                "--of=a & b",
+                "--span=a:day",
+                "--by=day",
+                "--by=country"))
+        .isEqualTo(curve.toString());
+
+    // The last campaigns are so small that their members are looked up.
+    Map<String, BiConsumer<Set<Long>, Set<Long>>> operators =
+        Map.of("&", Set::retainAll, "|", Set::addAll, "-", Set::removeAll);
+    for (var operator : operators.entrySet()) {
+      StringBuilder overlaps = new StringBuilder();
+      for (int campaign : IntStream.range(1, 12).toArray()) {
+        Set<Long> users = new HashSet<>(codes(it -> it.campaign == 0));
+        operator.getValue().accept(users, codes(it -> it.campaign == campaign && it.day == 9));
+        overlaps.append(campaign + "\t" + users.size() + "\n");
+      }
+      assertThat(
+              count(
+                  "tables",
+                  "--set=a:campaign=0",
+                  "--set=b:campaign>0",
+                  "--set=b:day=9",
+                  "--of=a" + operator.getKey() + "b",
+                  "--span=a:campaign",
+                  "--by=campaign"))
+          .isEqualTo(overlaps.toString());
+    }
+
+    StringBuilder pairs = new StringBuilder();
+    for (String country : List.of("de", "fr")) {
+      List<Set<Long>> sets =
+          IntStream.range(0, 12)
+              .mapToObj(
+                  campaign -> codes(it -> it.campaign == campaign && it.country.equals(country)))
+              .toList();
+      for (int one = 0; one < 12; one++) {
+        for (int other = one + 1; other < 12; other++) {
+          long both = sets.get(one).stream().filter(sets.get(other)::contains).count();
+          pairs.append(country + "\t" + one + "\t" + other + "\t" + both + "\n");
+        }
+      }
+    }
+    assertThat(count("tables", "--by=country", "--pairs=campaign")).isEqualTo(pairs.toString());
+    assertThat(count("tables", "--pairs=campaign", "--top=1", "--json"))
+        .startsWith("[{\"group\":{},\"pair\":[\"0\",\"1\"],\"count\":");
+  }
+
+  @Test
+  void aSpanningSetIsHeldToTheOthersSpellings() throws Exception {
+    table(write("a.csv", "c,code\nDE,1\n"), "t/dt=1", "c");
+    table(write("b.csv", "c,code\nde,1\n"), "t/dt=2", "c");
+    List<String> curve =
+        List.of("--set=a:dt=1", "--set=b:dt>1", "--of=a&b", "--span=a:dt", "--by=dt", "--by=c");
+    cli.run("count", "t", curve).failed(1, "spell the same");
+    assertThat(count("t", curve, "--as=c=text")).isEqualTo("2\tde\t1\n");
+    cli.run("count", "t", curve, "--span=b:dt").failed(2, "At least one set");
+  }
+
+  @Test
+  void aRequiredRangeIsRefusedIfAnHourIsMissingOrStale() throws Exception {
+    for (String hour : List.of("05/hour=22", "05/hour=23", "06/hour=22", "07/hour=22")) {
+      String code = hour.replaceAll("\\D", "").substring(1);
+      write("rows/dt=2026-01-" + hour + "/a.csv", "c,code\nde," + code + "\n");
+      table("rows/dt=2026-01-" + hour, "t/dt=2026-01-" + hour, "c");
+    }
+    String days = "--require=dt=2026-01-05..2026-01-06";
+    assertThat(count("t", days, "--made-from=rows")).isEqualTo("3\n");
+    cli.run("count", "t", days, "--require=hour=22..23")
+        .failed(1, "1 of the 4", "dt=2026-01-06 hour=23");
+    cli.run("count", "t", "--require=dt=2026-01-04..2026-01-08")
+        .failed(1, "dt=2026-01-04, dt=2026-01-08");
+    cli.run("count", "t", "--require=dt=2026-01-06..2026-01-05").failed(2, "rising range");
+
+    write("rows/dt=2026-01-06/hour=23/a.csv", "c,code\n");
+    cli.run("count", "t", days, "--made-from=rows").failed(1, "no table sums up", "hour=23");
+    table("rows/dt=2026-01-06/hour=23", "t/dt=2026-01-06/hour=23", "c");
+    assertThat(count("t", days, "--require=hour=22..23", "--made-from=rows")).isEqualTo("3\n");
+
+    write("rows/dt=2026-01-05/hour=22/late.csv", "c,code\nde,9\n");
+    cli.run("count", "t", days, "--made-from=rows").failed(1, "it is stale");
+    assertThat(count("t", "--require=dt=2026-01-06..2026-01-07", "--made-from=rows"))
+        .isEqualTo("2\n");
+
+    table(
+        write(
+            "times.csv",
+            "at,code\n2026-01-05 23:00:00,1\n2026-01-06 00:00:00,2\n2026-01-06 02:00:00,3\n"),
+        "times",
+        "at");
+    assertThat(count("times", "--require=at=2026-01-05T23:00..2026-01-06T00:00")).isEqualTo("2\n");
+    assertThat(count("times", "--require=at=2026-01-06")).isEqualTo("2\n");
+    cli.run("count", "times", "--require=at=2026-01-06T00:00..2026-01-06T02:00")
+        .failed(1, "at=2026-01-06T01:00");
+  }
+
+  @Test
+  void groupsThatAreCodesAreLabelledByTheirOwnDictionaryAlone(TestCluster cluster)
+      throws Exception {
+    create(cluster, new Model());
+    String sites = dictionary;
+    run("load", write("a.csv", "site\nweb\napp\nshop\n"), "--column=site", "--out=coded")
+        .succeeded();
+    cli.run("bitmap", "coded", "--column=site_code", "--by=site_code", "--table", "--out=t")
+        .succeeded();
+    assertThat(count("t", "--by=site_code", "--label=site_code=" + sites))
+        .isEqualTo("app\t1\nshop\t1\nweb\t1\n");
+
+    create(cluster, new Model());
+    run("load", "a.csv", "--column=site").succeeded();
+    cli.run("count", "t", "--by=site_code", "--label=site_code=" + dictionary)
+        .failed(1, "different dictionaries");
+    table(write("bare.csv", "site,code\n1,1\n"), "bare", "site");
+    cli.run("count", "bare", "--by=site", "--label=site=" + sites).failed(2, "no mark");
+  }
+
+  @Test
   void aColumnOfCodesIsNotComparedWithAValue(TestCluster cluster) throws Exception {
     create(cluster, new Model());
     run("load", write("a.csv", "site\nweb\n"), "--column=site", "--out=coded").succeeded();
@@ -324,9 +461,9 @@ final class BitmapTablesTest extends Workbench {
             "--where=dt>2 --where=dt<=2: No row can meet",
             "--where=dt=1 --set=a:dt=1 --set=b:dt>1 --of=a|b: No row can meet",
             "--where=dt='NULL' --as=integer: is a null",
-            "--set=a:dt=1 --set=b:dt>1 --of=a&b --by=dt: once for each group",
-            "--set=a:dt=1 --set=b:dt>=1 --of=b-a --by=c --by=dt: once for each group",
-            "--set=a:c=de --set=b:dt>1 --set=c:dt=1 --of=c|(a&b) --by=c: once for each group",
+            "--set=a:dt=1 --set=b:dt>1 --of=a&b --by=dt: --span NAME",
+            "--set=a:dt=1 --set=b:dt>=1 --of=b-a --by=c --by=dt: --span NAME",
+            "--set=a:c=de --set=b:dt>1 --set=c:dt=1 --of=c|(a&b) --by=c: --span NAME",
             "--set=a:dt=2 --set=b:dt>1 --of=a-b: only give 0",
             "--set=a:dt>2 --set=a:c=fr --set=b:dt>=2 --of=a-b: only give 0",
             "--set=a:dt=1 --set=b:dt=2 --of=(a-b)&b: only give 0")) {

@@ -6,21 +6,27 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Terminal;
-import dev.permacode.pipeline.counts.GroupLabel;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
+import dev.permacode.pipeline.counts.DecodedGroups;
+import dev.permacode.pipeline.counts.GroupCounts;
 import dev.permacode.pipeline.counts.GroupName;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
+import dev.permacode.pipeline.counts.RequiredRange;
+import dev.permacode.pipeline.counts.Requirements;
 import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.counts.Unions;
+import dev.permacode.pipeline.dataset.DatasetSource;
 import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.CountTask;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,13 +34,9 @@ import picocli.CommandLine.Option;
 
 @Command(
     description =
-        "Print the exact number of distinct codes in bitmap files or tables. It needs no cluster.")
+        "Print the exact number of distinct codes in bitmap files or tables. Only --label needs a cluster.")
 final class CountCommand extends CountingCommand {
-  /** So that a script can give the same options to every command. */
-  @Option(
-      names = {"--cluster", "--timeout", "--credential"},
-      hidden = true)
-  List<String> unused = new ArrayList<>();
+  @Mixin final ConnectionOptions cluster = new ConnectionOptions();
 
   @Option(names = "--by-name", description = "Count files of the same name together.")
   boolean byName;
@@ -43,9 +45,39 @@ final class CountCommand extends CountingCommand {
   List<String> by = new ArrayList<>();
 
   @Option(
+      names = "--span",
+      paramLabel = "NAME:G",
+      description = "Give every group of G all of this set, as for a retention curve.")
+  List<Question.Span> spans = new ArrayList<>();
+
+  @Option(
+      names = "--pairs",
+      paramLabel = "G",
+      description = "For each two groups of G, count the codes that both have.")
+  @Nullable String pairs;
+
+  @Option(
+      names = "--label",
+      paramLabel = "G=DICT",
+      description = "Print the values of a column of groups that are DICT's codes.")
+  Map<String, String> labels = new LinkedHashMap<>();
+
+  @Option(
+      names = "--require",
+      paramLabel = "C=FROM..TO",
+      description = "Count these days, hours or integers, and refuse if one has no table.")
+  List<RequiredRange> ranges = new ArrayList<>();
+
+  @Option(
+      names = "--made-from",
+      paramLabel = "PATH",
+      description = "Refuse unless the tables sum up these coded rows as they are now.")
+  List<String> madeFrom = new ArrayList<>();
+
+  @Option(
       names = "--top",
       paramLabel = "N",
-      description = "With --by, print only the N largest groups.")
+      description = "With --by or --pairs, print only the N largest groups.")
   @Nullable Integer top;
 
   @Option(
@@ -65,34 +97,43 @@ final class CountCommand extends CountingCommand {
       int files,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableCommands.Source> sources) {}
 
-  /** A name that is not text is given as it is printed. */
-  record GroupRow(
-      Map<String, @Nullable String> group,
-      long count,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableCommands.Source> sources) {}
-
   /** The files' name without its ending, and the group that it stands for if that is text. */
   record Row(String name, @Nullable String group, long count) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     PathOptions.check(paths, null, "", null);
-    Question question = asked.question();
-    boolean asksTables = column != null || !by.isEmpty() || !question.equals(Question.EVERY_ROW);
+    PathOptions.check(madeFrom, null, "", null);
+    List<String> groups = breakdown().by();
+    Question question =
+        asked
+            .question(ranges.stream().flatMap(it -> it.conditions().stream()).toList())
+            .spanning(spans, groups);
+    boolean asksTables =
+        column != null
+            || !groups.isEmpty()
+            || !madeFrom.isEmpty()
+            || !question.equals(Question.EVERY_ROW);
     UsageException.check(
         !byName || !asksTables,
         "--by-name is for a file for each group, and the other options are for tables.");
     UsageException.check(
-        top == null || (top > 0 && !by.isEmpty()), "--top needs --by, and a number from 1.");
-    Merging merging = synonyms.merging(assumeSame, Synonyms.UNSAID, by, question);
+        top == null || (top > 0 && !groups.isEmpty()),
+        "--top needs --by or --pairs, and a number from 1.");
+    UsageException.check(
+        pairs == null || !by.contains(pairs), "--pairs needs a column that --by does not name.");
+    UsageException.check(
+        groups.containsAll(labels.keySet()), "--label needs a column that --by or --pairs names.");
+    UsageException.check(
+        !madeFrom.contains(PathOptions.STANDARD_STREAM), "--made-from needs files.");
+    Merging merging = synonyms.merging(assumeSame, Synonyms.UNSAID, groups, question);
     if (TableOptions.areAmong(paths)) {
       countInTables(question, merging);
       return Exit.DONE;
     }
     try (var opened = input.open(paths, "stdin", null, memory.spillFolder())) {
       if (asksTables) {
-        var task = CountTask.inTables(opened.selection(), column, question, by, merging);
-        print(memory.pipeline().run(task, StepListener.NONE));
+        print(count(opened.selection(), question, merging));
       } else if (byName) {
         printByName(
             memory
@@ -107,24 +148,42 @@ final class CountCommand extends CountingCommand {
     return Exit.DONE;
   }
 
+  private CountTask.Breakdown breakdown() {
+    return new CountTask.Breakdown(
+        Stream.concat(by.stream(), Stream.ofNullable(pairs)).toList(), pairs != null);
+  }
+
+  private CountTask.Answer count(DatasetSource tables, Question question, Merging merging)
+      throws IOException, InterruptedException {
+    Requirements required =
+        new Requirements(
+            ranges,
+            madeFrom.isEmpty()
+                ? null
+                : input.open(madeFrom, "", null, memory.spillFolder()).selection());
+    return memory
+        .pipeline()
+        .run(
+            CountTask.inTables(tables, column, question, breakdown(), required, merging),
+            StepListener.NONE);
+  }
+
   private void countInTables(Question question, Merging merging)
       throws IOException, InterruptedException {
     UsageException.check(!byName, "--by-name is for a file for each group. For tables, use --by.");
+    UsageException.check(
+        madeFrom.isEmpty(),
+        "--made-from is for folders. A count of Iceberg tables tells which snapshot of the events it is from.");
     var counted =
         TableCommands.readSets(
             catalogs,
             memory,
             paths,
             column,
-            by,
+            breakdown().by(),
             question,
             merging,
-            files ->
-                memory
-                    .pipeline()
-                    .run(
-                        CountTask.inTables(files, column, question, by, merging),
-                        StepListener.NONE));
+            files -> count(files, question, merging));
     sources = counted.sources();
     print(counted.result());
     if (!printer.json) {
@@ -139,40 +198,24 @@ final class CountCommand extends CountingCommand {
   }
 
   private void print(CountTask.Answer answer) {
-    List<CountTask.Group> groups =
-        top == null
-            ? answer.groups()
-            : answer.groups().stream()
-                .sorted(Comparator.comparingLong(group -> -group.count()))
-                .limit(top)
-                .toList();
-    if (by.isEmpty()) {
+    if (breakdown().by().isEmpty()) {
       printer.print(
           new Total(answer.total().count(), answer.files(), sources),
           Long.toString(answer.total().count()));
-    } else if (printer.json) {
-      printer.print(groups.parallelStream().map(this::rowOf).toList(), "");
-    } else if (!groups.isEmpty()) {
-      printer.print(
-          groups, groups.parallelStream().map(CountCommand::lineOf).collect(joining("\n")));
+      return;
     }
-  }
-
-  private GroupRow rowOf(CountTask.Group group) {
-    Map<String, @Nullable String> names = new LinkedHashMap<>();
-    for (int position = 0; position < by.size(); position++) {
-      GroupLabel label = group.labels().get(position);
-      names.put(
-          by.get(position),
-          label.name() != null && label.text() == null ? label.stem() : label.text());
+    GroupCounts groups = answer.groups();
+    if (!labels.isEmpty()) {
+      try (Permacode permacode = cluster.connect(cluster.clientOptions())) {
+        for (var label : labels.entrySet()) {
+          Snapshot version =
+              cluster.firstAnswer(() -> permacode.dictionary(label.getValue()).latest());
+          groups = DecodedGroups.of(groups, answer.columns(), label.getKey(), version, assumeSame);
+        }
+      }
     }
-    return new GroupRow(names, group.count(), sources);
-  }
-
-  private static String lineOf(CountTask.Group group) {
-    return group.labels().stream().map(GroupLabel::toString).collect(joining("\t"))
-        + "\t"
-        + group.count();
+    new GroupLines(printer, groups, by, sources)
+        .print(top == null ? groups.inOrder() : groups.top(top));
   }
 
   private void printByName(List<Unions.Named> counts) {

@@ -25,9 +25,13 @@ final class Printer {
   }
 
   void print(Object result, String text) {
-    String line = (json ? Json.of(result) : Terminal.lines(text)) + "\n";
+    write((json ? Json.of(result) : Terminal.lines(text)) + "\n");
+  }
+
+  /** For part of a long result, whose names are fit for a terminal already. */
+  void write(String text) {
     try {
-      out.write(line.getBytes(UTF_8));
+      out.write(text.getBytes(UTF_8));
     } catch (IOException e) {
       // A count that was never written must not look done.
       throw new StandardOutputException(e);

@@ -5,6 +5,7 @@ import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.SetExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,7 +15,7 @@ final class QuestionOptions {
       names = "--where",
       paramLabel = "COND",
       description =
-          "Take only the rows of a table of bitmaps that meet it, such as 'dt>=2026-01-05'.")
+          "Take only the rows of a table of bitmaps that meet it, such as 'dt>=2026-01-05' or 'country in (de, fr)'.")
   List<Condition> where = new ArrayList<>();
 
   @Option(
@@ -30,6 +31,10 @@ final class QuestionOptions {
   @Nullable SetExpression of;
 
   Question question() {
-    return Question.of(where, sets, of);
+    return question(List.of());
+  }
+
+  Question question(List<Condition> more) {
+    return Question.of(Stream.concat(where.stream(), more.stream()).toList(), sets, of);
   }
 }

@@ -21,9 +21,15 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -184,6 +190,102 @@ final class DictionaryTablesTest {
     assertThat(rows("SELECT to_hex(bytes) FROM odd WHERE code = 10")).containsExactly("[FF]");
   }
 
+  /** A clause that gives Trino the rows of the command's table. */
+  private static String asTables(Path folder, String groups) throws Exception {
+    List<String> cells = new ArrayList<>();
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement();
+        ResultSet table =
+            statement.executeQuery(
+                "SELECT concat_ws(''',''', %s), hex(bitmap) FROM '%s/*.parquet'"
+                    .formatted(groups, folder))) {
+      while (table.next()) {
+        cells.add("('%s', X'%s')".formatted(table.getString(1), table.getString(2)));
+      }
+    }
+    return "WITH tables(%s, bitmap) AS (VALUES %s) ".formatted(groups, String.join(", ", cells));
+  }
+
+  private record Event(int day, int campaign, String user) {}
+
+  /** The connector for Spark has the same check of its own. */
+  @Test
+  void randomQuestionsGetTheAnswersOfTheCommandAndOfTheStrings(@TempDir Path folder)
+      throws Exception {
+    Random random = new Random(8);
+    List<Event> events =
+        Stream.generate(
+                () ->
+                    new Event(
+                        random.nextInt(4),
+                        random.nextInt(1 + random.nextInt(5)),
+                        "u" + random.nextInt(900)))
+            .limit(2500)
+            .toList();
+    Files.write(
+        folder.resolve("rows.csv"),
+        Stream.concat(
+                Stream.of("day,campaign,user"),
+                events.stream().map(it -> it.day + "," + it.campaign + "," + it.user))
+            .toList());
+    Cli cli = cluster.cli(folder);
+    create("asked");
+    cli.run("load", "asked", "rows.csv", "--column=user", "--out=coded").succeeded();
+    cli.run(
+            "bitmap",
+            "coded",
+            "--column=user_code",
+            "--by=day",
+            "--by=campaign",
+            "--table",
+            "--out=t")
+        .succeeded();
+    String tables = asTables(folder.resolve("t"), "day, campaign");
+    for (int round = 0; round < 9; round++) {
+      int first = random.nextInt(4);
+      List<Integer> later = List.of((first + 1) % 4, (first + random.nextInt(1, 4)) % 4);
+      int operator = round % 3;
+      List<String> expected = new ArrayList<>();
+      for (int campaign : IntStream.range(0, 5).toArray()) {
+        Function<List<Integer>, List<String>> usersOn =
+            days ->
+                events.stream()
+                    .filter(it -> it.campaign == campaign && days.contains(it.day))
+                    .map(Event::user)
+                    .toList();
+        Set<String> users = new HashSet<>(usersOn.apply(List.of(first)));
+        List.<Consumer<List<String>>>of(users::retainAll, users::addAll, users::removeAll)
+            .get(operator)
+            .accept(usersOn.apply(later));
+        expected.add(List.of(campaign, users.size()).toString());
+      }
+
+      String days = "in ('%d', '%d')".formatted(later.get(0), later.get(1));
+      String counted =
+          cli.run(
+                  "count",
+                  "t",
+                  "--set=a:day=" + first,
+                  "--set=b:day " + days,
+                  "--of=a" + "&|-".charAt(operator) + "b",
+                  "--by=campaign")
+              .succeeded()
+              .out();
+      assertThat(counted.lines().map(it -> List.of(it.split("\t")).toString())).isEqualTo(expected);
+      assertThat(
+              rows(
+                  tables
+                      + """
+          SELECT campaign, permacode_count(permacode_%s(
+            permacode_union_agg(bitmap) FILTER (WHERE day = '%d'),
+            permacode_union_agg(bitmap) FILTER (WHERE day %s)))
+          FROM tables GROUP BY 1
+          """
+                          .formatted(List.of("and", "or", "andnot").get(operator), first, days)))
+          .isEqualTo(expected);
+    }
+  }
+
   @Test
   void theCommandsTablesAreCountedUnderTheirLabels(@TempDir Path folder) throws Exception {
     Cli cli = cluster.cli(folder);
@@ -204,25 +306,10 @@ final class DictionaryTablesTest {
             "--out",
             "t")
         .succeeded();
-    List<String> cells = new ArrayList<>();
-    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = duckDb.createStatement();
-        ResultSet table =
-            statement.executeQuery(
-                "SELECT campaign_code, hex(bitmap) FROM '" + folder + "/t/*.parquet'")) {
-      while (table.next()) {
-        cells.add("('%s', X'%s')".formatted(table.getString(1), table.getString(2)));
-      }
-    }
     String query =
         Page.read("docs/sql.md").section("Dictionaries in Trino").examples("sql").getFirst();
 
-    assertThat(
-            rows(
-                "WITH tables(campaign_code, bitmap) AS (VALUES "
-                    + String.join(", ", cells)
-                    + ") "
-                    + query))
+    assertThat(rows(asTables(folder.resolve("t"), "campaign_code") + query))
         .containsExactly("[mail, 2]", "[video, 1]");
   }
 }

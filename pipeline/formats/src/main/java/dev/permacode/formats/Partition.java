@@ -7,6 +7,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class Partition implements Input {
     return new Partition(source, rows, column + "=", column, value);
   }
 
-  private static byte @Nullable [] valueOf(String folder) {
+  public static byte @Nullable [] valueOf(String folder) {
     byte[] text = unescape(folder.substring(folder.indexOf('=') + 1));
     return NULLS.contains(new String(text, UTF_8)) ? null : text;
   }
@@ -65,7 +66,7 @@ public final class Partition implements Input {
   }
 
   /** The name of the nearest folder above the file that gives the column a value, if one does. */
-  static @Nullable String folderOf(Source source, String column) {
+  public static @Nullable String folderOf(Source source, String column) {
     try {
       for (Location file : source.location().aliases()) {
         for (Location above = file.parent(); above != null; above = above.parent()) {
@@ -157,6 +158,37 @@ public final class Partition implements Input {
   public Batches<Strings> readValues(int section) {
     sectionsBegun.incrementAndGet();
     return repeat(section, value);
+  }
+
+  @Override
+  public Batches<int[]> readNumbers(int section, ValueNumbering numbering) {
+    OptionalLong known = rows.rowsIn(section);
+    if (known.isEmpty()) {
+      return Input.super.readNumbers(section, numbering);
+    }
+    sectionsBegun.incrementAndGet();
+    Strings cell = new Strings();
+    if (value != null) {
+      cell.add(value, 0, value.length);
+    }
+    return new Batches<>() {
+      private long left = known.getAsLong();
+      private int[] numbers = {};
+
+      @Override
+      public int @Nullable [] next() {
+        int count = (int) Math.min(left, ROWS);
+        left -= count;
+        if (count > 0 && count != numbers.length) {
+          numbers = new int[count];
+          Arrays.fill(numbers, value == null ? ValueNumbering.NULL : numbering.numberOf(cell, 0));
+        }
+        return count == 0 ? null : numbers;
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

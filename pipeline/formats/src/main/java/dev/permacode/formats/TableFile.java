@@ -51,6 +51,11 @@ public interface TableFile {
     return this;
   }
 
+  /** How many rows a section has, if that is known without reading it. */
+  default OptionalLong rowsIn(int section) {
+    return OptionalLong.empty();
+  }
+
   /** Gives one value, or null, for each row of the section. An empty line gets a null. */
   Batches<Strings> repeat(int section, byte @Nullable [] value);
 

@@ -8,6 +8,7 @@ import dev.permacode.formats.parquet.BitmapTableWriter;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
+import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.support.Parallel;
@@ -35,6 +36,10 @@ public final class BitmapTables {
 
   final Question question;
   final RowFilter filter;
+
+  /** Every cell of every reading is held against it. */
+  final SoleDictionary dictionary = new SoleDictionary();
+
   final List<Section> sections;
   private final Origins origins;
   private final List<Column> columns;
@@ -83,12 +88,8 @@ public final class BitmapTables {
     try (RowFilter.Reader sets = filter.new Reader(section.column.file(), section.index)) {
       for (int rows : section.batches()) {
         sets.advance(rows);
-        for (int set = 0; set < filter.sets(); set++) {
-          for (int row = 0; row < rows; row++) {
-            if (sets.isIn(set, row)) {
-              return true;
-            }
-          }
+        if (sets.nextIn(0) < rows) {
+          return true;
         }
       }
     }

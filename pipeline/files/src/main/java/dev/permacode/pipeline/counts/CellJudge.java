@@ -40,7 +40,22 @@ final class CellJudge implements ValueNumbering {
 
   @Override
   public int numberOf(Strings cells, int row) {
-    return verdicts.computeIfAbsent(Cells.of(cells, row), this::verdictOn);
+    String cell = Cells.of(cells, row);
+    Integer known = verdicts.get(cell);
+    return known != null ? known : verdicts.computeIfAbsent(cell, this::verdictOn);
+  }
+
+  /** Tables are in the order of their groups, so a name mostly repeats the one before. */
+  @Override
+  public void numberAll(Strings cells, int[] into, int at) {
+    for (int row = 0; row < cells.count(); row++) {
+      if (cells.isNull(row)) {
+        into[at + row] = NULL;
+      } else {
+        boolean repeats = row > 0 && !cells.isNull(row - 1) && cells.equal(row, cells, row - 1);
+        into[at + row] = repeats ? into[at + row - 1] : numberOf(cells, row);
+      }
+    }
   }
 
   private int verdictOn(String cell) {
@@ -63,7 +78,10 @@ final class CellJudge implements ValueNumbering {
    * It would be compared by its bytes, and equal none. Call it once all cells have been judged.
    */
   void checkTypeOfValue() {
-    String value = Cells.ofText(condition.value());
+    condition.values().stream().map(Cells::ofText).forEach(this::checkTypeOf);
+  }
+
+  private void checkTypeOf(String value) {
     if (value.isEmpty() || synonyms.takesAllForText() || leavesOutALabel(value)) {
       return;
     }

@@ -1,46 +1,55 @@
 package dev.permacode.pipeline.counts;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.LargeBitmap;
 import dev.permacode.formats.bitmap.RunningUnion;
+import dev.permacode.formats.bitmap.SmallCells;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
  * The cells of some of the groups, in pieces that may be on disk. A piece has for each cell the
- * number of its union, its length and its bytes.
+ * number of its union, its length and its bytes. A <em>union</em> is one set of one group.
  */
 final class CellPartition {
-  /** What a cell takes in memory once it is read, however small it is. */
-  static final int LEAST_BYTES = 160;
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final int MOST_GROUPS = Math.ceilDiv(PairNumbers.MOST, Dealer.PARTITIONS);
+  /** What a cell takes in memory beyond its bytes, while it waits for its turn. */
+  static final int LEAST_BYTES = 24;
 
-  /** {@code reader} reads and checks its cells, which are all from one file. */
-  record Piece(Supplier<byte[]> bytes, long weight, Function<ByteBuffer, Bitmap> reader) {}
+  /** Small cells are sorted together in lots of about so many members, which fit a core's cache. */
+  private static final int MEMBERS_SORTED_AT_ONCE = 1 << 16;
 
-  private record Cell(int union, Bitmap bitmap) {}
+  /** Its cells are all from one file. */
+  record Piece(Supplier<byte[]> bytes, int cells, long weight, CellReader reader) {}
+
+  /** Is given a group's sets, by their positions in the question. */
+  interface Taker {
+    void take(int group, LargeBitmap[] sets);
+  }
 
   private final int number;
+  private final int sets;
   private final Queue<Piece> pieces = new ArrayDeque<>();
   private long weight;
 
-  CellPartition(int number) {
+  CellPartition(int number, int sets) {
     this.number = number;
+    this.sets = sets;
   }
 
-  /** Numbers a group's set among those of its partition. */
-  static int unionOf(int group, int set) {
-    return set * MOST_GROUPS + group / Dealer.PARTITIONS;
+  /** Numbers a group's set among those of its partition. One group's are neighbours. */
+  int unionOf(int group, int set) {
+    return group / Dealer.PARTITIONS * sets + set;
   }
 
   synchronized void add(Piece piece) {
@@ -53,52 +62,135 @@ final class CellPartition {
     return weight;
   }
 
-  /**
-   * Gives each group its sets, by their positions. It reads about {@code bytesAtOnce} at a time.
-   */
-  synchronized void merge(long bytesAtOnce, BiConsumer<Integer, IntFunction<LargeBitmap>> taker) {
-    Map<Integer, LargeBitmap> sets = new HashMap<>();
+  /** Gives each group that has a cell its sets. It reads about {@code bytesAtOnce} at a time. */
+  synchronized void merge(long bytesAtOnce, Taker taker) {
+    Gathering gathering = new Gathering(taker);
     if (weight <= bytesAtOnce) {
-      readWave(bytesAtOnce).forEach((union, parts) -> sets.put(union, LargeBitmap.union(parts)));
+      new Wave(bytesAtOnce)
+          .forEachUnion((union, parts) -> gathering.add(union, LargeBitmap.union(parts)));
     }
-    Map<Integer, RunningUnion> unions = new HashMap<>();
+    Map<Integer, RunningUnion> unions = new TreeMap<>();
     while (!pieces.isEmpty()) {
-      readWave(bytesAtOnce)
-          .forEach(
+      new Wave(bytesAtOnce)
+          .forEachUnion(
               (union, parts) -> unions.computeIfAbsent(union, _ -> new RunningUnion()).add(parts));
     }
-    unions.forEach((union, merged) -> sets.put(union, merged.members()));
-    sets.keySet().stream()
-        .mapToInt(union -> union % MOST_GROUPS * Dealer.PARTITIONS + number)
-        .distinct()
-        .forEach(
-            group ->
-                taker.accept(
-                    group, set -> sets.getOrDefault(unionOf(group, set), LargeBitmap.EMPTY)));
+    unions.forEach((union, merged) -> gathering.add(union, merged.members()));
+    gathering.endGroup();
   }
 
-  /** The next cells, by their unions. */
-  private Map<Integer, List<Bitmap>> readWave(long bytesAtOnce) {
-    List<Piece> wave = new ArrayList<>();
-    for (long bytes = 0; bytes <= bytesAtOnce && !pieces.isEmpty(); ) {
-      bytes += pieces.element().weight;
-      wave.add(pieces.remove());
+  /** Takes unions in rising order, and hands each group on once it has all of its own. */
+  private final class Gathering {
+    private final Taker taker;
+    private final LargeBitmap[] own = new LargeBitmap[sets];
+    private int place = -1;
+
+    Gathering(Taker taker) {
+      this.taker = taker;
     }
-    Map<Integer, List<Bitmap>> parts = new HashMap<>();
-    for (List<Cell> cells : wave.parallelStream().map(CellPartition::read).toList()) {
-      cells.forEach(it -> parts.computeIfAbsent(it.union, _ -> new ArrayList<>()).add(it.bitmap));
+
+    void add(int union, LargeBitmap members) {
+      if (union / sets != place) {
+        endGroup();
+        place = union / sets;
+      }
+      own[union % sets] = members;
     }
-    return parts;
+
+    void endGroup() {
+      if (place >= 0) {
+        taker.take(place * Dealer.PARTITIONS + number, own);
+      }
+      Arrays.fill(own, LargeBitmap.EMPTY);
+    }
   }
 
-  private static List<Cell> read(Piece piece) {
-    List<Cell> cells = new ArrayList<>();
-    for (ByteBuffer rest = ByteBuffer.wrap(piece.bytes.get()); rest.hasRemaining(); ) {
-      int union = rest.getInt();
-      int length = rest.getInt();
-      cells.add(new Cell(union, piece.reader.apply(rest.slice(rest.position(), length))));
-      rest.position(rest.position() + length);
+  /** The next pieces, in memory. */
+  private final class Wave {
+    private final List<Piece> taken = new ArrayList<>();
+    private final byte[][] bytes;
+
+    /** For each cell, in the order of their unions: its piece above its place in that. */
+    private final long[] cells;
+
+    Wave(long bytesAtOnce) {
+      for (long sum = 0; sum <= bytesAtOnce && !pieces.isEmpty(); ) {
+        sum += pieces.element().weight;
+        taken.add(pieces.remove());
+      }
+      bytes = taken.stream().map(piece -> piece.bytes.get()).toArray(byte[][]::new);
+      cells = new long[taken.stream().mapToInt(Piece::cells).sum()];
+      int[] places = countCells();
+      for (int piece = 0; piece < bytes.length; piece++) {
+        place(piece, places);
+      }
     }
-    return cells;
+
+    /** Returns where each union's cells start. */
+    private int[] countCells() {
+      int[] places = new int[2];
+      for (byte[] piece : bytes) {
+        for (int at = 0; at < piece.length; at = endOf(piece, at)) {
+          int after = Bytes.getInt(piece, at) + 1;
+          places = after < places.length ? places : Arrays.copyOf(places, 2 * after);
+          places[after]++;
+        }
+      }
+      for (int union = 1; union < places.length; union++) {
+        places[union] += places[union - 1];
+      }
+      return places;
+    }
+
+    private void place(int piece, int[] places) {
+      for (int at = 0; at < bytes[piece].length; at = endOf(bytes[piece], at)) {
+        cells[places[Bytes.getInt(bytes[piece], at)]++] = (long) piece << Integer.SIZE | at;
+      }
+    }
+
+    private static int endOf(byte[] piece, int at) {
+      return at + HEADER_BYTES + Bytes.getInt(piece, at + Integer.BYTES);
+    }
+
+    private int unionAt(int cell) {
+      return Bytes.getInt(bytes[(int) (cells[cell] >>> Integer.SIZE)], (int) cells[cell]);
+    }
+
+    /** In rising order. */
+    void forEachUnion(BiConsumer<Integer, List<Bitmap>> each) {
+      SmallCells small = new SmallCells();
+      long[] highest = new long[bytes.length];
+      for (int from = 0, to = 0; from < cells.length; from = to) {
+        int union = unionAt(from);
+        while (to < cells.length && unionAt(to) == union) {
+          to++;
+        }
+        each.accept(union, read(from, to, small, highest));
+      }
+      for (int piece = 0; piece < highest.length; piece++) {
+        taken.get(piece).reader.checkHighest(highest[piece]);
+      }
+    }
+
+    private List<Bitmap> read(int from, int to, SmallCells small, long[] highest) {
+      List<Bitmap> parts = new ArrayList<>(1);
+      for (int cell = from; cell < to; cell++) {
+        int piece = (int) (cells[cell] >>> Integer.SIZE);
+        int start = (int) cells[cell] + HEADER_BYTES;
+        int length = endOf(bytes[piece], (int) cells[cell]) - start;
+        long last = small.add(bytes[piece], start, length);
+        highest[piece] = Math.max(highest[piece], last);
+        if (last < 0) {
+          parts.add(
+              taken.get(piece).reader.read(ByteBuffer.wrap(bytes[piece]).slice(start, length)));
+        } else if (small.size() >= MEMBERS_SORTED_AT_ONCE) {
+          parts.add(small.take());
+        }
+      }
+      if (small.size() > 0) {
+        parts.add(small.take());
+      }
+      return parts;
+    }
   }
 }

@@ -6,17 +6,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Such as {@code dt>=2026-01-05}. As in SQL, a null meets none. */
-public record Condition(String column, String operator, String value) {
+/**
+ * Such as {@code dt>=2026-01-05} or {@code country in (de, fr)}. As in SQL, a null meets none.
+ *
+ * @param values just one, except that = is met by any of several, and != by none of them
+ */
+public record Condition(String column, String operator, List<String> values) {
   private static final Pattern FORM =
       Pattern.compile("(?s)\\s*([^=!<>]*[^=!<>\\s])\\s*(!=|<=|>=|=|<|>)(?![=<>])\\s*(.*?)\\s*");
 
@@ -26,11 +34,31 @@ public record Condition(String column, String operator, String value) {
   /** As in SQL, a quote inside is doubled. */
   private static final Pattern QUOTED = Pattern.compile("'([^']|'')*+'|\"([^\"]|\"\")*+\"");
 
+  private static final Pattern LIST =
+      Pattern.compile("(?si)\\s*([^=!<>]*?[^=!<>\\s])\\s+(not\\s+)?in\\s*\\((.*)\\)\\s*");
+
+  /** One value of a list, with the comma after it. */
+  private static final Pattern ITEM = Pattern.compile("\\G\\s*(" + QUOTED + "|[^,]*?)\\s*,");
+
+  Condition(String column, String operator, String value) {
+    this(column, operator, List.of(value));
+  }
+
   public static Condition parse(String text) {
+    Matcher list = LIST.matcher(text);
+    if (list.matches()) {
+      List<String> values =
+          ITEM.matcher(list.group(3) + ",")
+              .results()
+              .map(it -> valueOf(it.group(1)))
+              .distinct()
+              .toList();
+      return new Condition(list.group(1), list.group(2) == null ? "=" : "!=", values);
+    }
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
       throw PermacodeException.invalid(
-          "write a column, one of =, !=, <, <=, > and >=, and a value, as in country=de.");
+          "write a column, one of =, !=, <, <=, > and >=, and a value, as in country=de. For a list, write 'country in (de, fr)' or 'not in'.");
     }
     return new Condition(parts.group(1), parts.group(2), valueOf(parts.group(3)));
   }
@@ -46,11 +74,16 @@ public record Condition(String column, String operator, String value) {
           "a null meets no condition, and --by shows its count. For that text, put it in quotes.");
     } else if (!PLAIN.matcher(text).matches()) {
       throw PermacodeException.invalid(
-          "give one condition at a time, and repeat the option to require more. For either of two"
-              + " values, use --set a:C=X --set b:C=Y --of 'a | b'. If all of this is one value,"
+          "give one condition at a time, and repeat the option to require more. For any of several"
+              + " values, write 'country in (de, fr)'. If all of this is one value,"
               + " put it in quotes that reach the command, as in \"city='New York'\".");
     }
     return text;
+  }
+
+  /** Of a condition on order. */
+  private String bound() {
+    return values.getFirst();
   }
 
   boolean isOn(String otherColumn) {
@@ -62,13 +95,14 @@ public record Condition(String column, String operator, String value) {
     if (!isOn(other.column)) {
       return false;
     } else if (operator.equals("=")) {
-      return !other.isMetBy(value, merging);
+      return values.stream().noneMatch(it -> other.isMetBy(it, merging));
     } else if (other.operator.equals("=")) {
-      return !isMetBy(other.value, merging);
+      return other.excludes(this, merging);
     }
     String signs = operator.substring(0, 1) + other.operator.charAt(0);
     boolean areOppositeBounds = signs.equals("<>") || signs.equals("><");
-    return areOppositeBounds && !(isMetBy(other.value, merging) && other.isMetBy(value, merging));
+    return areOppositeBounds
+        && !(isMetBy(other.bound(), merging) && other.isMetBy(bound(), merging));
   }
 
   /** Whether every cell that meets this one is known to meet the other too. */
@@ -76,7 +110,7 @@ public record Condition(String column, String operator, String value) {
     try {
       return equals(other)
           || (operator.equals("=")
-              ? isOn(other.column) && other.isMetBy(value, merging)
+              ? isOn(other.column) && values.stream().allMatch(it -> other.isMetBy(it, merging))
               : excludes(other.negated(), merging));
     } catch (PermacodeException valuesDoNotCompare) {
       // As in n>=7 and n!=all. Only a cell that can't be judged is a reason to refuse.
@@ -94,7 +128,7 @@ public record Condition(String column, String operator, String value) {
           case ">" -> "<=";
           default -> "<";
         };
-    return new Condition(column, opposite, value);
+    return new Condition(column, opposite, values);
   }
 
   boolean isMetBy(String cell, Merging merging) {
@@ -104,7 +138,7 @@ public record Condition(String column, String operator, String value) {
 
   /** No code equals a value's text, so the answer would be 0 whatever the rows. */
   void checkSuitsCodes() {
-    if (Synonyms.numberOf(value) == null && !value.isEmpty()) {
+    if (values.stream().anyMatch(value -> Synonyms.numberOf(value) == null && !value.isEmpty())) {
       throw PermacodeException.invalid(
           "The column of the condition %s holds codes. Give the value's code, which 'permacode encode' tells."
               .formatted(Columns.show(toString())));
@@ -126,11 +160,16 @@ public record Condition(String column, String operator, String value) {
   }
 
   private Predicate<byte[]> equality(Synonyms synonyms, String option) {
-    byte[] wanted = synonyms.nameOfGroup(value.getBytes(UTF_8));
+    List<byte[]> typed = values.stream().map(value -> value.getBytes(UTF_8)).toList();
+    Set<ByteBuffer> wanted =
+        typed.stream()
+            .flatMap(value -> Stream.ofNullable(synonyms.nameOfGroup(value)))
+            .map(ByteBuffer::wrap)
+            .collect(Collectors.toSet());
     return name -> {
-      boolean equal = Arrays.equals(name, wanted);
+      boolean equal = wanted.contains(ByteBuffer.wrap(name));
       if (!equal) {
-        synonyms.checkApart(name, value.getBytes(UTF_8), option);
+        typed.forEach(value -> synonyms.checkApart(name, value, option));
       }
       return equal;
     };
@@ -138,7 +177,7 @@ public record Condition(String column, String operator, String value) {
 
   /** As numbers or as times if the value is one, and otherwise by bytes. */
   private boolean isInOrder(byte[] name, Synonyms synonyms, IntPredicate wanted) {
-    byte[] bound = value.getBytes(UTF_8);
+    byte[] bound = bound().getBytes(UTF_8);
     for (Synonyms kind : List.of(Synonyms.NUMBER, Synonyms.TIME)) {
       String limit = kind.canonical(new String(bound, ISO_8859_1)).orElse(null);
       if (limit != null && name.length == 0) {
@@ -171,6 +210,9 @@ public record Condition(String column, String operator, String value) {
 
   @Override
   public String toString() {
-    return column + operator + value;
+    return values.size() == 1
+        ? column + operator + values.getFirst()
+        : "%s %s (%s)"
+            .formatted(column, operator.equals("=") ? "in" : "not in", String.join(", ", values));
   }
 }

@@ -40,7 +40,7 @@ public final class FutileQuestions {
           throw new UsageException(
               one.equals(other)
                   ? "The value of %s is a null, which meets no condition.".formatted(show(one))
-                  : ("No row can meet both %s and %s. For the rows that meet either, give each to"
+                  : ("No row can meet both %s and %s. For the rows that meet either, write a list, as in 'country in (de, fr)'. Or give each to"
                           + " a --set of its own, and join those with --of 'a | b'.")
                       .formatted(show(one), show(other)));
         }
@@ -55,10 +55,16 @@ public final class FutileQuestions {
     } else if (combined.operator().equals("|")) {
       requireSetsMeetInGroups(combined.left(), column);
       requireSetsMeetInGroups(combined.right(), column);
-    } else if (combined.names().map(name -> conditionsOn(column, name)).distinct().count() > 1) {
+    } else if (combined
+            .names()
+            .filter(name -> !question.columnsSpannedBy(name).contains(column))
+            .map(name -> conditionsOn(column, name))
+            .distinct()
+            .count()
+        > 1) {
       throw new UsageException(
           ("--by %1$s keeps each group's rows apart, so %2$s can't compare sets that are chosen by"
-                  + " %1$s. Leave out that --by, and ask once for each group. A condition on %1$s"
+                  + " %1$s. To compare each group with all of a set, add --span NAME:%1$s for that set. A condition on %1$s"
                   + " that holds for all sets goes in --where.")
               .formatted(column, combined.operator()));
     }
@@ -95,9 +101,10 @@ public final class FutileQuestions {
   }
 
   private boolean isWithin(String inner, String outer) {
-    return conditionsOf(outer).stream()
-        .allMatch(
-            needed -> conditionsOf(inner).stream().anyMatch(it -> it.implies(needed, merging)));
+    return question.columnsSpannedBy(outer).containsAll(question.columnsSpannedBy(inner))
+        && conditionsOf(outer).stream()
+            .allMatch(
+                needed -> conditionsOf(inner).stream().anyMatch(it -> it.implies(needed, merging)));
   }
 
   private List<Condition> conditionsOf(String set) {

@@ -8,8 +8,9 @@ import dev.permacode.pipeline.columns.Vouching;
 import dev.permacode.pipeline.dataset.GroupColumn;
 import dev.permacode.pipeline.dataset.InputFile;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Numbers from 0 the groups that some columns make together. No columns make one group. */
@@ -18,22 +19,57 @@ public final class GroupKeys {
   private final GroupColumns opened;
   private final Groups[] columns;
 
+  /** Where each is among those that were opened. */
+  private final int[] positions;
+
   /** Each joins one more column to those before it. */
   private final PairNumbers[] joins;
 
   public GroupKeys(List<InputFile> files, List<String> by, ReadOptions options, Merging merging)
       throws IOException, InterruptedException {
     opened = new GroupColumns(files, by, "--by", options, merging);
-    int columnCount = by.size();
+
     assumeSame = merging.assumeSame();
     columns =
         by.stream()
             .map(name -> new Groups(merging.synonymsOf(name), merging.optionFor(name)))
             .toArray(Groups[]::new);
-    joins =
-        Stream.generate(PairNumbers::new)
-            .limit(Math.max(0, columnCount - 1))
-            .toArray(PairNumbers[]::new);
+    positions = IntStream.range(0, columns.length).toArray();
+    joins = newJoins();
+  }
+
+  private GroupKeys(GroupKeys all, int[] kept) {
+    opened = all.opened;
+    assumeSame = all.assumeSame;
+    positions = kept;
+    columns = IntStream.of(kept).mapToObj(at -> all.columns[at]).toArray(Groups[]::new);
+    joins = newJoins();
+  }
+
+  private PairNumbers[] newJoins() {
+    return Stream.generate(PairNumbers::new)
+        .limit(Math.max(0, columns.length - 1))
+        .toArray(PairNumbers[]::new);
+  }
+
+  /**
+   * The wider groups that are left without some columns. The others' names keep their numbers, and
+   * their spellings are checked together.
+   */
+  GroupKeys without(Set<String> left) {
+    return new GroupKeys(
+        this,
+        IntStream.of(positions).filter(at -> !left.contains(columns().get(at).column())).toArray());
+  }
+
+  /** The group of these keys that has a group of those that they were made from. */
+  int around(int group, GroupLabels narrower) {
+    int wider = 0;
+    for (int i = 0; i < columns.length; i++) {
+      int own = narrower.numberOf(group, positions[i]);
+      wider = i == 0 ? own : joins[i - 1].numberOf(wider, own);
+    }
+    return wider;
   }
 
   public List<GroupColumn> columns() {
@@ -51,7 +87,7 @@ public final class GroupKeys {
 
     Reader(InputFile file, int section) {
       for (int i = 0; i < columns.length; i++) {
-        Column column = opened.of(file).get(i);
+        Column column = opened.of(file).get(positions[i]);
         names.add(column, section, vouching(column).checking(columns[i]));
       }
     }
@@ -108,24 +144,23 @@ public final class GroupKeys {
         .forEach(Groups::checkIntegers);
   }
 
-  /** By the groups' numbers. */
-  public List<List<GroupLabel>> labels() {
-    if (columns.length == 0) {
-      return List.of(List.of());
-    }
-    List<List<GroupLabel>> labels = columns[0].labels().parallelStream().map(List::of).toList();
-    for (int i = 1; i < columns.length; i++) {
-      List<GroupLabel> own = columns[i].labels();
-      List<List<GroupLabel>> longer = new ArrayList<>();
-      for (int number = 0; number < joins[i - 1].count(); number++) {
-        List<GroupLabel> group = new ArrayList<>(i + 1);
-        group.addAll(labels.get(joins[i - 1].firstOf(number)));
-        group.add(own.get(joins[i - 1].secondOf(number)));
-        longer.add(group);
+  GroupLabels labels() {
+    int count = count();
+    int[][] numbers = new int[columns.length][];
+    int[] before = IntStream.range(0, count).toArray();
+    for (int i = columns.length - 1; i > 0; i--) {
+      long[] pairs = joins[i - 1].pairs();
+      numbers[i] = new int[count];
+      for (int group = 0; group < count; group++) {
+        long pair = pairs[before[group]];
+        numbers[i][group] = (int) pair;
+        before[group] = (int) (pair >>> Integer.SIZE);
       }
-      labels = longer;
     }
-    return labels;
+    if (columns.length > 0) {
+      numbers[0] = before;
+    }
+    return new GroupLabels(Stream.of(columns).map(Groups::labels).toList(), numbers, count);
   }
 
   int count() {
@@ -138,8 +173,8 @@ public final class GroupKeys {
 
   /** Of a file for each group, by their numbers, where there is at most one column. */
   public List<String> fileStems() {
-    return labels().parallelStream()
-        .map(it -> it.isEmpty() ? GroupName.ALL : it.getFirst().stem())
-        .toList();
+    return columns.length == 0
+        ? List.of(GroupName.ALL)
+        : columns[0].labels().parallelStream().map(GroupLabel::stem).toList();
   }
 }

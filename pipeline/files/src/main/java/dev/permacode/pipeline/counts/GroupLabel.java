@@ -42,27 +42,6 @@ public record GroupLabel(byte @Nullable [] name, int rank) {
     return name == null ? null : Synonyms.numberOf(new String(name, StandardCharsets.ISO_8859_1));
   }
 
-  /**
-   * The groups' numbers, in the order of their labels, column by column. The stream is parallel.
-   */
-  public static IntStream inOrder(List<List<GroupLabel>> groups) {
-    int[] order = IntStream.range(0, groups.size()).toArray();
-    for (int column = groups.isEmpty() ? -1 : groups.getFirst().size() - 1; column >= 0; column--) {
-      order = sortedBy(column, groups, order);
-    }
-    return IntStream.of(order).parallel();
-  }
-
-  /** Those of one rank keep their order. */
-  private static int[] sortedBy(int column, List<List<GroupLabel>> groups, int[] order) {
-    return IntStream.range(0, order.length)
-        .parallel()
-        .mapToLong(at -> (long) groups.get(order[at]).get(column).rank << Integer.SIZE | at)
-        .sorted()
-        .mapToInt(ranked -> order[(int) ranked])
-        .toArray();
-  }
-
   /** See {@link GroupName}. */
   public String stem() {
     return stemOf(name);

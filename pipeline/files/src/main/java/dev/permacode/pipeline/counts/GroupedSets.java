@@ -11,7 +11,11 @@ import java.util.function.Function;
 public abstract class GroupedSets {
   final LongAdder rows = new LongAdder();
   final LongAdder nulls = new LongAdder();
-  private final SoleDictionary dictionary = new SoleDictionary();
+  private final SoleDictionary dictionary;
+
+  GroupedSets(SoleDictionary dictionary) {
+    this.dictionary = dictionary;
+  }
 
   /** Whose codes the sets have. Every cell that is merged has been held against it. */
   public SoleDictionary dictionary() {

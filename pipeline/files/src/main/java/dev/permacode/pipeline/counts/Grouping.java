@@ -5,6 +5,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.bitmap.LargeBitmap;
 import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.pipeline.columns.Vouching;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class Grouping extends GroupedSets {
   private final Spool spool;
 
   private Grouping(GroupKeys keys, Spool spool, long memoryBytes) {
+    super(new SoleDictionary());
     this.keys = keys;
     this.spool = spool;
     // A batch is copied twice as it is sorted, and a core may have a part in several.

@@ -2,10 +2,13 @@ package dev.permacode.pipeline.counts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.Sha256;
+import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.folders.input.Listed;
 import dev.permacode.pipeline.folders.manifest.Manifest;
+import dev.permacode.pipeline.support.Json;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The files of one output that a table sums up. A reader that works out the same from the folder's
@@ -56,6 +61,31 @@ record MadeFrom(String folder, String id, long revision, int files, String diges
                 new MadeFrom(
                     output.folder, output.id, output.revision, own.size(), digestOf(own))));
     return all;
+  }
+
+  /** The outputs of all of the files that have some of these. */
+  static List<MadeFrom> ofOutputsWith(List<InputFile> some, List<InputFile> all)
+      throws IOException {
+    Set<Output> wanted = of(some).stream().map(MadeFrom::output).collect(Collectors.toSet());
+    return of(all).stream().filter(it -> wanted.contains(it.output())).toList();
+  }
+
+  private Output output() {
+    return new Output(folder, id, revision);
+  }
+
+  record Listing(List<MadeFrom> outputs) {}
+
+  static List<MadeFrom> listedIn(InputFile table) {
+    try {
+      String json = "{\"outputs\":" + BitmapColumn.madeFrom(table.source()).orElse("null") + "}";
+      return Json.parse(table.source().name(), json.getBytes(UTF_8), 0, Listing.class).outputs;
+    } catch (PermacodeException byAnotherWriter) {
+      throw table
+          .source()
+          .invalid(
+              "it doesn't say exactly what it sums up, so --made-from can't be checked. Make it again with this release's 'permacode bitmap'.");
+    }
   }
 
   private static Output outputOf(Listed listed, String folder) {

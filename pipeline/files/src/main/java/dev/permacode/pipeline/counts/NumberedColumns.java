@@ -5,6 +5,7 @@ import dev.permacode.formats.ValueNumbering;
 import dev.permacode.pipeline.columns.Column;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The numbers of several columns' values in one section of a file, a batch at a time. */
 final class NumberedColumns implements AutoCloseable {
@@ -16,11 +17,21 @@ final class NumberedColumns implements AutoCloseable {
     readers.add(column.input().readNumbers(section, numbering));
   }
 
+  /** Each column's next batch, or null at the section's end. There must be a column. */
+  int @Nullable [][] next() {
+    int[] first = readers.getFirst().next();
+    return first == null ? null : beside(first, first.length);
+  }
+
   /** Each column's next batch, which another column has shown to have that many rows. */
   int[][] next(int rows) {
+    return beside(null, rows);
+  }
+
+  private int[][] beside(int @Nullable [] first, int rows) {
     int[][] numbers = new int[readers.size()][];
     for (int i = 0; i < numbers.length; i++) {
-      int[] batch = readers.get(i).next();
+      int[] batch = i == 0 && first != null ? first : readers.get(i).next();
       if (batch == null || batch.length != rows) {
         throw columns.get(i).source().changed();
       }

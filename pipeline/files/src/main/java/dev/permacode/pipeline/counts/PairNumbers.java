@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Numbers pairs of numbers from 0 as they are met. Finding one that is known takes no lock. */
 final class PairNumbers {
-  static final int MOST = 5_000_000;
+  static final int MOST = 250_000_000;
 
   private final long multiplier = ThreadLocalRandom.current().nextLong() | 1;
   private long[] byNumber = new long[1];
@@ -58,19 +58,16 @@ final class PairNumbers {
 
   private void place(int number, AtomicLongArray slots) {
     int slot = slotOf(byNumber[number], slots);
-    slots.set(slot + 1, number);
-    slots.set(slot, byNumber[number] + 1);
+    slots.setPlain(slot + 1, number);
+    slots.setRelease(slot, byNumber[number] + 1);
   }
 
   synchronized int count() {
     return count;
   }
 
-  synchronized int firstOf(int number) {
-    return (int) (byNumber[number] >>> Integer.SIZE);
-  }
-
-  synchronized int secondOf(int number) {
-    return (int) byNumber[number];
+  /** By their numbers, with the first of each in the top half. There may be room after the last. */
+  synchronized long[] pairs() {
+    return byNumber;
   }
 }

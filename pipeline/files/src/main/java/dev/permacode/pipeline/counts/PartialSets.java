@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Some of the sets that one process has made of its share of the files, as they travel. */
 public record PartialSets(@Tag(1) List<Cell> cells, @Tag(2) long rows, @Tag(3) long nulls) {
@@ -35,13 +36,14 @@ public record PartialSets(@Tag(1) List<Cell> cells, @Tag(2) long rows, @Tag(3) l
                     .stream()
                         .map(piece -> spool.keep(BitmapFormat.writeCell(piece, dictionary)))
                         .toList());
-    List<List<GroupLabel>> labels = keys.labels();
+    GroupLabels labels = keys.labels();
     return blocks -> {
       List<Cell> cells = new ArrayList<>();
       long bytes = 0;
       for (var group : built.entrySet()) {
         List<Name> names =
-            labels.get(group.getKey()).stream()
+            IntStream.range(0, labels.columns())
+                .mapToObj(column -> labels.of(group.getKey(), column))
                 .map(it -> new Name(Optional.ofNullable(it.name())))
                 .toList();
         for (Supplier<byte[]> piece : group.getValue()) {

@@ -4,16 +4,20 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.support.UsageException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which codes of some tables are wanted.
  *
  * @param sets by name, the conditions that a row must meet for its bitmap to be part of the set
+ * @param spans the sets that are not cut up by some column that the answer is grouped by
  */
-public record Question(SortedMap<String, List<Condition>> sets, SetExpression of) {
+public record Question(
+    SortedMap<String, List<Condition>> sets, SetExpression of, List<Span> spans) {
   public static final Question EVERY_ROW = of(List.of(), List.of(), null);
 
   static final int MOST_SETS = 256;
@@ -30,13 +34,24 @@ public record Question(SortedMap<String, List<Condition>> sets, SetExpression of
     }
   }
 
+  /** Such as {@code a:dt}: every group of {@code dt} has the rows of {@code a} from all days. */
+  public record Span(String set, String column) {
+    public static Span parse(String text) {
+      String[] parts = text.split(":", 2);
+      if (parts.length < 2 || !parts[0].strip().matches(SetExpression.NAME) || parts[1].isBlank()) {
+        throw PermacodeException.invalid("write a set's name, a colon and a column, as in a:dt.");
+      }
+      return new Span(parts[0].strip(), parts[1].strip());
+    }
+  }
+
   public static Question of(
       List<Condition> where, List<SetCondition> named, @Nullable SetExpression of) {
     SortedMap<String, List<Condition>> sets = new TreeMap<>();
     if (of == null) {
       UsageException.check(named.isEmpty(), "Say with --of how the sets combine, as in 'a & b'.");
       sets.put("", where);
-      return new Question(sets, new SetExpression.Named(""));
+      return new Question(sets, new SetExpression.Named(""), List.of());
     }
     for (SetCondition set : named) {
       UsageException.check(
@@ -48,7 +63,28 @@ public record Question(SortedMap<String, List<Condition>> sets, SetExpression of
             name ->
                 UsageException.check(sets.containsKey(name), "No --set is named " + name + "."));
     UsageException.check(sets.size() <= MOST_SETS, "There may be at most " + MOST_SETS + " sets.");
-    return new Question(sets, of);
+    return new Question(sets, of, List.of());
+  }
+
+  /** {@code by} has the columns that the answer is grouped by. */
+  public Question spanning(List<Span> given, List<String> by) {
+    for (Span span : given) {
+      UsageException.check(sets.containsKey(span.set), "No --set is named " + span.set + ".");
+      UsageException.check(
+          by.contains(span.column),
+          "--span needs a column that --by names, and not " + span.column + ".");
+    }
+    UsageException.check(
+        given.stream().map(Span::set).distinct().count() < sets.size(),
+        "At least one set must have no --span, since its rows make the groups.");
+    return new Question(sets, of, List.copyOf(given));
+  }
+
+  Set<String> columnsSpannedBy(String set) {
+    return spans.stream()
+        .filter(it -> it.set.equals(set))
+        .map(Span::column)
+        .collect(Collectors.toSet());
   }
 
   public List<Condition> conditions() {

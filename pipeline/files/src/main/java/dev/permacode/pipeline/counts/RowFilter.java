@@ -39,10 +39,6 @@ final class RowFilter {
     judges.forEach(CellJudge::checkTypeOfValue);
   }
 
-  int sets() {
-    return conditionsOfSets.length;
-  }
-
   /** Whether the file may have a row of some set, by its folders' names alone. */
   boolean foldersAllow(InputFile file) {
     return Stream.of(conditionsOfSets)
@@ -66,6 +62,7 @@ final class RowFilter {
   final class Reader implements AutoCloseable {
     private final NumberedColumns cells = new NumberedColumns();
     private int[][] verdicts = {};
+    private int batch;
 
     Reader(InputFile file, int section) {
       for (int i = 0; i < judges.size(); i++) {
@@ -75,6 +72,19 @@ final class RowFilter {
 
     void advance(int rows) {
       verdicts = cells.next(rows);
+      batch = rows;
+    }
+
+    /** The first row from this one on that is in some set, or else the batch's size. */
+    int nextIn(int from) {
+      for (int row = from; row < batch; row++) {
+        for (int set = 0; set < conditionsOfSets.length; set++) {
+          if (isIn(set, row)) {
+            return row;
+          }
+        }
+      }
+      return batch;
     }
 
     boolean isIn(int set, int row) {

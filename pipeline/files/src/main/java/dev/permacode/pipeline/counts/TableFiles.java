@@ -23,17 +23,14 @@ import java.util.stream.IntStream;
 
 /** Lays groups' bitmaps out as the files of one table, in the order of the groups. */
 public final class TableFiles {
-  /** A file is read by one core, and is one row group. */
+  /** A file is read by one core. */
   private static final long FILE_BYTES = 16 << 20;
 
   private record Cell(Supplier<byte[]> bytes, int length) {
-    SizedRow beside(List<GroupLabel> labels) {
-      return new SizedRow(
-          new BitmapTableWriter.Row(column -> labels.get(column).name(), bytes), length);
+    BitmapTableWriter.Row of(int group, GroupLabels labels) {
+      return new BitmapTableWriter.Row(column -> labels.of(group, column).name(), bytes, length);
     }
   }
-
-  private record SizedRow(BitmapTableWriter.Row row, int bytes) {}
 
   private final List<List<BitmapTableWriter.Row>> files = new ArrayList<>();
   private final BitmapTableWriter writer;
@@ -48,28 +45,29 @@ public final class TableFiles {
     List<String> names = keys.columns().stream().map(GroupColumn::column).toList();
     writer = new BitmapTableWriter(names, marks, Json.of(MadeFrom.of(from)));
 
-    Parallel.Pending<List<List<GroupLabel>>> ranking = Parallel.start(keys::labels);
+    Parallel.Pending<GroupLabels> ranking = Parallel.start(keys::labels);
     long dictionary = sets.dictionary().tag();
     Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, dictionary, spool));
     groups = cells.size();
-    List<List<GroupLabel>> labels = ranking.get();
-    List<SizedRow> rows =
-        GroupLabel.inOrder(labels)
+    GroupLabels labels = ranking.get();
+    List<BitmapTableWriter.Row> rows =
+        IntStream.of(labels.inOrder(_ -> true))
+            .parallel()
             .boxed()
             .flatMap(
                 group ->
                     cells.getOrDefault(group, List.of()).stream()
-                        .map(cell -> cell.beside(labels.get(group))))
+                        .map(cell -> cell.of(group, labels)))
             .toList();
     files.add(new ArrayList<>());
     long bytesInLast = 0;
-    for (SizedRow row : rows) {
+    for (BitmapTableWriter.Row row : rows) {
       if (bytesInLast >= FILE_BYTES) {
         files.add(new ArrayList<>());
         bytesInLast = 0;
       }
-      files.getLast().add(row.row);
-      bytesInLast += row.bytes;
+      files.getLast().add(row);
+      bytesInLast += row.bitmapBytes();
     }
   }
 

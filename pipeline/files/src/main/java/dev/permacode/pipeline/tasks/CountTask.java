@@ -3,31 +3,29 @@ package dev.permacode.pipeline.tasks;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.formats.ReadOptions;
-import dev.permacode.formats.bitmap.LargeBitmap;
 import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.pipeline.counts.BitmapTables;
 import dev.permacode.pipeline.counts.FutileQuestions;
+import dev.permacode.pipeline.counts.GroupCounts;
 import dev.permacode.pipeline.counts.GroupKeys;
-import dev.permacode.pipeline.counts.GroupLabel;
 import dev.permacode.pipeline.counts.Groupings;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
+import dev.permacode.pipeline.counts.Requirements;
 import dev.permacode.pipeline.counts.Respellings;
-import dev.permacode.pipeline.counts.TableGrouping;
+import dev.permacode.pipeline.counts.TableCounting;
 import dev.permacode.pipeline.counts.Unions;
 import dev.permacode.pipeline.dataset.DatasetSource;
+import dev.permacode.pipeline.dataset.GroupColumn;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.folders.input.Portions;
 import dev.permacode.pipeline.folders.input.Selection;
-import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the exact sizes of unions of bitmap files, and of sets in tables. It needs no cluster. */
@@ -40,14 +38,25 @@ public final class CountTask {
 
   public record Total(long count, int files) {}
 
-  public record Group(List<GroupLabel> labels, long count) {}
-
-  /** The groups are in their order. */
-  public record Answer(List<Group> groups, int files) {
+  /**
+   * The counts, and how many files they are from.
+   *
+   * @param columns those that the groups are made by. The labels of pairs have the last one twice.
+   */
+  public record Answer(GroupCounts groups, List<GroupColumn> columns, int files) {
     /** Of a question that has no groups. */
     public Total total() {
-      return new Total(groups.stream().mapToLong(Group::count).sum(), files);
+      return new Total(groups.sum(), files);
     }
+  }
+
+  /**
+   * How an answer is broken down.
+   *
+   * @param inPairs whether to count what each two groups of the last column share
+   */
+  public record Breakdown(List<String> by, boolean inPairs) {
+    static final Breakdown NONE = new Breakdown(List.of(), false);
   }
 
   private CountTask() {}
@@ -57,26 +66,22 @@ public final class CountTask {
       DatasetSource source,
       @Nullable String column,
       Question question,
-      List<String> by,
+      Breakdown breakdown,
+      Requirements required,
       Merging merging) {
+    List<String> by = breakdown.by;
     return means -> {
       FutileQuestions.refuse(question, by, merging);
       Inputs inputs = source.codes();
       BitmapTables tables = new BitmapTables(inputs, column, question, merging);
+      required.check(inputs.files(), merging);
       var _ = tables.origins().merge(merging.assumeSame());
       GroupKeys keys = new GroupKeys(tables.files(), by, ReadOptions.DEFAULT, merging);
       try (Spool spool = means.newSpool()) {
-        TableGrouping sets = TableGrouping.read(tables, keys, spool, means.memoryBytes());
-        Parallel.Pending<List<List<GroupLabel>>> ranking = Parallel.start(keys::labels);
-        Map<Integer, Long> counts = sets.build(LargeBitmap::count);
-        List<List<GroupLabel>> labels = ranking.get();
+        TableCounting counting = new TableCounting(tables, keys, spool, means.memoryBytes());
         return new Answer(
-            GroupLabel.inOrder(labels)
-                .filter(counts::containsKey)
-                .mapToObj(
-                    group ->
-                        new Group(labels.get(group), Objects.requireNonNull(counts.get(group))))
-                .toList(),
+            breakdown.inPairs ? counting.countPairs() : counting.count(),
+            keys.columns(),
             tables.files().size());
       }
     };
@@ -87,7 +92,10 @@ public final class CountTask {
       Unions unions = find(selection, merging, new Groupings(), means.memoryBytes());
       return unions != null
           ? new Total(unions.count(), unions.files())
-          : inTables(selection, null, Question.EVERY_ROW, List.of(), merging).run(means).total();
+          : inTables(
+                  selection, null, Question.EVERY_ROW, Breakdown.NONE, Requirements.NONE, merging)
+              .run(means)
+              .total();
     };
   }
 

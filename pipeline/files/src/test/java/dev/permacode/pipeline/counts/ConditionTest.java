@@ -28,6 +28,9 @@ final class ConditionTest {
         "c=de and d is not null",
         "c='de' and \"d\"='1'",
         "c='de",
+        "c in (de fr)",
+        "c in (de) and d in (1)",
+        "c in ('de, fr)",
         "c=‘de’"
       })
   void anUnquotedValueIsOnePlainToken(String text) {
@@ -35,7 +38,17 @@ final class ConditionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"c=", "c=null", "c=NULL", "c=@null", "c=@empty"})
+  @ValueSource(
+      strings = {
+        "c=",
+        "c=null",
+        "c=NULL",
+        "c=@null",
+        "c=@empty",
+        "c in ()",
+        "c in (de,)",
+        "c in (de, null)"
+      })
   void aMissingValueIsNotTakenForText(String text) {
     assertThatThrownBy(() -> Condition.parse(text)).hasMessageMatching(".*(quotes|'').*");
   }
@@ -44,7 +57,7 @@ final class ConditionTest {
   @ValueSource(
       strings = {"de", "-1.5e+3", "2026-01-05T07:00:00Z", "a@b.example", "/shop", "München"})
   void aPlainTokenNeedsNoQuotes(String value) {
-    assertThat(Condition.parse("c = " + value).value()).isEqualTo(value);
+    assertThat(Condition.parse("c = " + value).values()).containsExactly(value);
   }
 
   @ParameterizedTest
@@ -52,7 +65,9 @@ final class ConditionTest {
   void anyValueMayBeInQuotes(String value) {
     for (String quote : List.of("'", "\"")) {
       String quoted = quote + value.replace(quote, quote + quote) + quote;
-      assertThat(Condition.parse("c=" + quoted).value()).isEqualTo(value);
+      assertThat(Condition.parse("c=" + quoted).values()).containsExactly(value);
+      assertThat(Condition.parse("c NOT IN (x," + quoted + " , y)"))
+          .isEqualTo(new Condition("c", "!=", List.of("x", value, "y")));
     }
   }
 }

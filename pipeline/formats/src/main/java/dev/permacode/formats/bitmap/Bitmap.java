@@ -4,6 +4,7 @@ import dev.permacode.core.DictionaryTag;
 import dev.permacode.core.PermacodeException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -206,9 +207,38 @@ public final class Bitmap {
     return keys[last] << LOW_BITS | ((at - starts[last]) * Character.SIZE + bit);
   }
 
+  /** It must have no runs. */
+  boolean contains(long member) {
+    int container = Arrays.binarySearch(keys, 0, containers, member >>> LOW_BITS);
+    if (container < 0) {
+      return false;
+    }
+    char low = (char) member;
+    return isList(container)
+        ? Arrays.binarySearch(data, starts[container], starts[container + 1], low) >= 0
+        : (data[starts[container] + low / Character.SIZE] >>> (low % Character.SIZE) & 1) != 0;
+  }
+
   /** In rising order. */
   public LongStream members() {
     return LongStream.range(0, containers).flatMap(index -> LongStream.of(members((int) index)));
+  }
+
+  Bitmap keeping(LongPredicate kept) {
+    Bitmap some = new Bitmap(0);
+    for (int container = 0; container < containers; container++) {
+      long[] members = members(container);
+      int count = 0;
+      for (long member : members) {
+        members[count] = member;
+        count += kept.test(member) ? 1 : 0;
+      }
+      if (count > 0) {
+        some.reserve(1, count);
+        some.addContainer(Arrays.copyOf(members, count), 0);
+      }
+    }
+    return some;
   }
 
   private long[] members(int container) {

@@ -22,12 +22,12 @@ import java.util.BitSet;
  * <p>Runs are read, but not written: codes are in the order of hashes, so a group seldom has any.
  */
 final class Buckets {
-  private static final int WITHOUT_RUNS = 12346;
+  static final int WITHOUT_RUNS = 12346;
   private static final int WITH_RUNS = 12347;
   private static final int LEAST_WITH_OFFSETS = 4;
   private static final int MOST_CONTAINERS = 1 << LOW_BITS;
   private static final int HEADER_BYTES = 8;
-  private static final int BYTES_A_CONTAINER = 8;
+  static final int BYTES_A_CONTAINER = 8;
 
   private Buckets() {}
 

@@ -2,8 +2,10 @@ package dev.permacode.formats.bitmap;
 
 import dev.permacode.formats.bitmap.Combination.Operator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,26 @@ public final class LargeBitmap {
             .parallel()
             .mapToObj(range -> work.apply(formula.between(starts[range - 1], starts[range])))
             .toList();
+  }
+
+  /** The same members, worked out once. Any number of threads may use the result. */
+  public LargeBitmap listed() {
+    return new LargeBitmap(pieces());
+  }
+
+  /**
+   * Like {@link #and}, but it looks each of the other's members up. That is quicker if those are
+   * far fewer. This one must be {@link #listed}.
+   */
+  public LargeBitmap among(LargeBitmap few) {
+    List<Bitmap> own = pieces();
+    long[] firstKeys = own.stream().mapToLong(piece -> piece.keys[0]).toArray();
+    LongPredicate isOwn =
+        member -> {
+          int found = Arrays.binarySearch(firstKeys, member >>> Bitmap.LOW_BITS);
+          return found != -1 && own.get(found < 0 ? ~found - 1 : found).contains(member);
+        };
+    return union(few.pieces().stream().map(piece -> piece.keeping(isOwn)).toList());
   }
 
   public Bitmap whole() {

@@ -3,6 +3,7 @@ package dev.permacode.formats.parquet;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Source;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -71,8 +72,8 @@ public final class BitmapColumn {
     BitmapColumn column = new BitmapColumn(source, name);
     for (int section = 0; section < column.sections.size(); section++) {
       try (Cells cells = column.read(section)) {
-        for (long left = column.rows(section); left > 0; left--) {
-          ByteBuffer cell = cells.next();
+        for (long row = 0, rows = column.rows(section); row < rows; row++) {
+          ByteBuffer cell = cells.at(row);
           if (cell != null) {
             return Optional.of(IntStream.range(0, cell.limit()).anyMatch(at -> cell.get(at) == 0));
           }
@@ -82,24 +83,61 @@ public final class BitmapColumn {
     return Optional.empty();
   }
 
+  /** What a table of ours says of the outputs that it sums up. */
+  public static Optional<String> madeFrom(Source source) {
+    return Optional.ofNullable(
+        StoredSchemas.asMap(Footer.read(source).metadata().key_value_metadata)
+            .get(BitmapTableWriter.MADE_FROM_KEY));
+  }
+
   public long rows(int section) {
     return sections.get(section).chunks().stream().mapToLong(Section.Chunk::rows).sum();
   }
 
   public Cells read(int section) {
-    return new Cells(new ColumnReader(source, column, sections.get(section), _ -> {}, false));
+    return new Cells(sections.get(section));
   }
 
-  /** A section's cells, in order. */
-  public static final class Cells implements AutoCloseable {
-    private final ColumnReader reader;
+  /** A section's cells. A row group of which none is wanted is never read. */
+  public final class Cells implements AutoCloseable {
+    private final Section section;
+    private final Iterator<Section.Chunk> chunks;
+    private @Nullable ColumnReader open;
+    private long nextRow;
+    private long endOfChunk;
 
-    private Cells(ColumnReader reader) {
-      this.reader = reader;
+    private Cells(Section section) {
+      this.section = section;
+      this.chunks = section.chunks().iterator();
     }
 
-    /** The next row's bytes, which last until the next call, or null for a null. */
-    public @Nullable ByteBuffer next() {
+    /** A later row's bytes, which last until the next call, or null for a null. */
+    public @Nullable ByteBuffer at(long row) {
+      ColumnReader reader = open;
+      while (reader == null || row >= endOfChunk) {
+        close();
+        Section.Chunk chunk = chunks.next();
+        nextRow = endOfChunk;
+        endOfChunk += chunk.rows();
+        open =
+            row >= endOfChunk
+                ? null
+                : new ColumnReader(
+                    source,
+                    column,
+                    new Section(section.firstRow() + nextRow, List.of(chunk)),
+                    _ -> {},
+                    false);
+        reader = open;
+      }
+      for (; nextRow < row; nextRow++) {
+        var _ = next(reader);
+      }
+      nextRow++;
+      return next(reader);
+    }
+
+    private static @Nullable ByteBuffer next(ColumnReader reader) {
       try {
         if (reader.run() == 0) {
           throw BadData.damaged("a column has fewer rows than its footer says");
@@ -119,7 +157,10 @@ public final class BitmapColumn {
 
     @Override
     public void close() {
-      reader.close();
+      if (open != null) {
+        open.close();
+        open = null;
+      }
     }
   }
 }

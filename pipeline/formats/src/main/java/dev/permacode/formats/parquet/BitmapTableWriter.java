@@ -14,13 +14,16 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,29 +36,42 @@ public record BitmapTableWriter(
     List<String> groupColumns, Map<String, String> marks, String madeFrom) {
   public static final String COLUMN = "bitmap";
 
-  private static final String MADE_FROM_KEY = "permacode.made-from";
-  private static final int PAGE_BYTES = 512 << 10;
+  static final String MADE_FROM_KEY = "permacode.made-from";
+
+  /** A reader passes over the row groups that it has no use for, so they are small. */
+  private static final int ROW_GROUP_BYTES = 512 << 10;
+
+  /** Longer names would swell the footer. */
+  private static final int MOST_BYTES_OF_A_BOUND = 256;
 
   /** {@code names} goes by the position of a column. */
-  public record Row(IntFunction<byte @Nullable []> names, Supplier<byte[]> bitmap) {}
+  public record Row(
+      IntFunction<byte @Nullable []> names, Supplier<byte[]> bitmap, int bitmapBytes) {}
 
-  /** The rows are one row group. */
   public void write(List<Row> rows, Destination to) throws IOException {
     TableWriter table = new TableWriter(to.out(), to.fieldIds());
-    for (int i = 0; i < groupColumns.size(); i++) {
-      int position = i;
-      TableFields.Kind kind =
-          to.fields().isEmpty() ? TableFields.Kind.TEXT : to.fields().get(i).kind();
-      writeChunk(
-          table.addColumn(groupColumns.get(i), kind), rows, kind, row -> row.names.apply(position));
-    }
-    writeChunk(
-        table.addColumn(COLUMN, TableFields.Kind.BINARY),
-        rows,
-        TableFields.Kind.BINARY,
-        row -> row.bitmap.get());
-    if (!rows.isEmpty()) {
-      table.endRowGroup(rows.size(), null);
+    List<TableFields.Kind> kinds =
+        IntStream.range(0, groupColumns.size())
+            .mapToObj(
+                i -> to.fields().isEmpty() ? TableFields.Kind.TEXT : to.fields().get(i).kind())
+            .toList();
+    List<TableWriter.Column> names =
+        IntStream.range(0, kinds.size())
+            .mapToObj(i -> table.addColumn(groupColumns.get(i), kinds.get(i)))
+            .toList();
+    TableWriter.Column bitmaps = table.addColumn(COLUMN, TableFields.Kind.BINARY);
+    for (int from = 0, end; from < rows.size(); from = end) {
+      end = endOfRowGroup(rows, from);
+      List<Row> some = rows.subList(from, end);
+      for (int i = 0; i < names.size(); i++) {
+        int position = i;
+        writeNames(
+            names.get(i),
+            some.stream().<byte @Nullable []>map(row -> row.names.apply(position)).toList(),
+            kinds.get(i));
+      }
+      writeBitmaps(bitmaps, some.stream().map(row -> row.bitmap.get()).toList());
+      table.endRowGroup(some.size(), null);
     }
     table.note(MADE_FROM_KEY, madeFrom);
     Map<String, String> all = new TreeMap<>(marks);
@@ -63,49 +79,113 @@ public record BitmapTableWriter(
     table.finish(all);
   }
 
-  private static void writeChunk(
-      TableWriter.Column column,
-      List<Row> rows,
-      TableFields.Kind kind,
-      Function<Row, byte @Nullable []> cellOf)
-      throws IOException {
-    for (Iterator<Row> left = rows.iterator(); left.hasNext(); ) {
-      List<byte @Nullable []> cells = new ArrayList<>();
-      int bytes = 0;
-      while (left.hasNext() && bytes < PAGE_BYTES && cells.size() < Page.MOST_ROWS) {
-        byte[] cell = cellOf.apply(left.next());
-        cells.add(cell);
-        bytes += cell == null ? 0 : storedBytes(cell, kind);
+  /** Each of its columns is one page. */
+  private int endOfRowGroup(List<Row> rows, int from) {
+    int end = from;
+    for (long bytes = 0;
+        end < rows.size() && bytes < ROW_GROUP_BYTES && end - from < Page.MOST_ROWS;
+        end++) {
+      bytes += rows.get(end).bitmapBytes;
+      for (int i = 0; i < groupColumns.size(); i++) {
+        byte[] name = rows.get(end).names.apply(i);
+        bytes += name == null ? 0 : name.length;
       }
-      column.write(pageOf(cells, bytes, kind));
     }
-    if (!rows.isEmpty()) {
-      column.endChunk();
-    }
+    return end;
   }
 
-  private static Page pageOf(List<byte @Nullable []> cells, int bytes, TableFields.Kind kind) {
-    byte[] page = new byte[NullFlags.MOST_BYTES + bytes];
-    ByteBuffer values =
-        ByteBuffer.wrap(page, NullFlags.MOST_BYTES, bytes).order(ByteOrder.LITTLE_ENDIAN);
+  private static void writeBitmaps(TableWriter.Column column, List<byte[]> cells)
+      throws IOException {
+    byte[] page = plain(cells, TableFields.Kind.BINARY);
+    int start = new NullFlags().prependTo(page, cells.size());
+    try (Buffer room = new Buffer()) {
+      column.write(
+          Page.of(
+              ValueEncoder.compress(page, start, page.length - start, room),
+              page.length - start,
+              Page.Summary.ofValues(cells.size(), 0, false)));
+    }
+    column.endChunk();
+  }
+
+  /** Each name is stored once, in a dictionary page, so that a reader judges it once. */
+  private static void writeNames(
+      TableWriter.Column column, List<byte @Nullable []> cells, TableFields.Kind kind)
+      throws IOException {
+    Map<ByteBuffer, Integer> numbers = new HashMap<>();
+    List<byte[]> entries = new ArrayList<>();
     NullFlags flags = new NullFlags();
-    boolean text = true;
+    char[] positions = new char[cells.size()];
+    int count = 0;
     for (int row = 0; row < cells.size(); row++) {
       byte[] cell = cells.get(row);
       if (cell == null) {
         flags.setNull(row);
       } else {
-        text = text && Utf8.isValid(cell, 0, cell.length);
-        put(cell, kind, values);
+        int number = numbers.computeIfAbsent(ByteBuffer.wrap(cell), _ -> numbers.size());
+        if (number == entries.size()) {
+          entries.add(cell);
+        }
+        positions[count++] = (char) number;
       }
     }
+    boolean isText = entries.stream().allMatch(it -> Utf8.isValid(it, 0, it.length));
+    byte[] dictionary = plain(entries, kind);
+    byte[] page = packed(positions, count);
     int start = flags.prependTo(page, cells.size());
     try (Buffer room = new Buffer()) {
-      Slice stored = ValueEncoder.compress(page, start, page.length - start, room);
-      return Page.of(
-              stored, page.length - start, Page.Summary.ofValues(cells.size(), flags.nulls(), text))
-          .detached();
+      int length = dictionary.length - NullFlags.MOST_BYTES;
+      column.writeDictionary(
+          Page.ofDictionary(
+              ValueEncoder.compress(dictionary, NullFlags.MOST_BYTES, length, room),
+              length,
+              entries.size()));
+      column.write(
+          Page.of(
+              ValueEncoder.compress(page, start, page.length - start, room),
+              page.length - start,
+              Page.Summary.ofValues(cells.size(), flags.nulls(), isText),
+              Encoding.RLE_DICTIONARY));
     }
+    if (kind == TableFields.Kind.TEXT
+        && !entries.isEmpty()
+        && entries.stream().allMatch(it -> it.length <= MOST_BYTES_OF_A_BOUND)) {
+      column.bound(
+          Collections.min(entries, Arrays::compareUnsigned),
+          Collections.max(entries, Arrays::compareUnsigned));
+    }
+    column.endChunk();
+  }
+
+  /** Like the next, it leaves room for the nulls' flags. */
+  private static byte[] plain(List<byte[]> cells, TableFields.Kind kind) {
+    ByteBuffer page = newPage(cells.stream().mapToInt(cell -> storedBytes(cell, kind)).sum());
+    cells.forEach(cell -> put(cell, kind, page));
+    return arrayOf(page);
+  }
+
+  /**
+   * One packed run of 16 bits a position, whose repeats the page's compression takes out. Its
+   * length counts eights, and is a varint of two bytes.
+   */
+  private static byte[] packed(char[] positions, int count) {
+    int eights = Math.max(1, Math.ceilDiv(count, Byte.SIZE));
+    int header = 2 * eights + 1;
+    ByteBuffer page = newPage(3 + eights * Character.SIZE);
+    page.put((byte) Character.SIZE).put((byte) (header | 0x80)).put((byte) (header >>> 7));
+    page.asCharBuffer().put(positions, 0, count);
+    return arrayOf(page);
+  }
+
+  private static ByteBuffer newPage(int bytes) {
+    return ByteBuffer.allocate(NullFlags.MOST_BYTES + bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .position(NullFlags.MOST_BYTES);
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // It was allocated here.
+  private static byte[] arrayOf(ByteBuffer page) {
+    return page.array();
   }
 
   private static int storedBytes(byte[] name, TableFields.Kind kind) {

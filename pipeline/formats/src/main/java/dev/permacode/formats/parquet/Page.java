@@ -3,12 +3,13 @@ package dev.permacode.formats.parquet;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 
 /**
- * A data page that is ready to be written.
+ * A page that is ready to be written.
  *
  * @param stored the content, which its encoder overwrites with the next page's
  * @param expandedBytes what they would take without compression
@@ -40,13 +41,26 @@ record Page(byte[] header, Slice stored, int expandedBytes, Page.Summary summary
   }
 
   static Page of(Slice stored, int contentBytes, Summary summary) {
+    return of(stored, contentBytes, summary, Encoding.PLAIN);
+  }
+
+  static Page ofDictionary(Slice stored, int contentBytes, int entries) {
+    byte[] header =
+        Thrift.write(
+            new PageHeader(PageType.DICTIONARY_PAGE, contentBytes, stored.remaining())
+                .setCrc(checksum(stored))
+                .setDictionary_page_header(new DictionaryPageHeader(entries, Encoding.PLAIN)));
+    return new Page(header, stored, header.length + contentBytes, Summary.NO_ROWS);
+  }
+
+  static Page of(Slice stored, int contentBytes, Summary summary, Encoding encoding) {
     byte[] header =
         Thrift.write(
             new PageHeader(PageType.DATA_PAGE, contentBytes, stored.remaining())
                 .setCrc(checksum(stored))
                 .setData_page_header(
                     new DataPageHeader(
-                        (int) summary.rows(), Encoding.PLAIN, Encoding.RLE, Encoding.RLE)));
+                        (int) summary.rows(), encoding, Encoding.RLE, Encoding.RLE)));
     return new Page(header, stored, header.length + contentBytes, summary);
   }
 

@@ -60,6 +60,11 @@ class ParquetRows implements TableFile {
   }
 
   @Override
+  public final OptionalLong rowsIn(int section) {
+    return OptionalLong.of(rowsOfSections[section]);
+  }
+
+  @Override
   public final OptionalLong rowsBefore(int section) {
     return OptionalLong.of(Arrays.stream(rowsOfSections, 0, section).sum());
   }

@@ -9,6 +9,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
 
 /**
  * What a table's metadata says of a file that this module has written.
@@ -47,7 +48,7 @@ public record ParquetSummary(long rows, List<Long> splitOffsets, List<Added> add
       Statistics statistics = Objects.requireNonNull(chunk.statistics);
       bytes += chunk.total_compressed_size;
       nulls += statistics.null_count;
-      if (statistics.isSetMin_value()) {
+      if (chunk.type == Type.INT64 && statistics.isSetMin_value()) {
         range.accept(Bytes.getLong(statistics.getMin_value(), 0));
         range.accept(Bytes.getLong(statistics.getMax_value(), 0));
       }

@@ -86,6 +86,8 @@ final class TableWriter {
     private final SchemaElement element;
 
     private long chunkStart = -1;
+    private int dictionaryBytes;
+    private Statistics statistics = new Statistics();
     private long expandedBytes;
     private Page.Summary summary = Page.Summary.NO_ROWS;
 
@@ -104,6 +106,17 @@ final class TableWriter {
       summary = summary.plus(page.summary());
     }
 
+    /** It must be the chunk's first page, and all the others must refer to it. */
+    void writeDictionary(Page page) throws IOException {
+      write(page);
+      dictionaryBytes = (int) (position - chunkStart);
+    }
+
+    /** Gives a chunk of text its least and greatest value. */
+    void bound(byte[] least, byte[] greatest) {
+      statistics.setMin_value(least).setMax_value(greatest);
+    }
+
     private void becomeBinary() {
       element.unsetConverted_type();
       element.unsetLogicalType();
@@ -118,7 +131,7 @@ final class TableWriter {
         // Readers refuse or mangle a string that isn't UTF-8, so the column becomes binary.
         becomeBinary();
       }
-      Statistics statistics = new Statistics().setNull_count(summary.nulls());
+      statistics.setNull_count(summary.nulls());
       if (summary.least() <= summary.greatest()) {
         byte[] least = bytesOf(summary.least());
         byte[] greatest = bytesOf(summary.greatest());
@@ -127,16 +140,23 @@ final class TableWriter {
       ColumnMetaData chunk =
           new ColumnMetaData(
               element.type,
-              List.of(Encoding.RLE, Encoding.PLAIN),
+              dictionaryBytes == 0
+                  ? List.of(Encoding.RLE, Encoding.PLAIN)
+                  : List.of(Encoding.RLE, Encoding.PLAIN, Encoding.RLE_DICTIONARY),
               List.of(element.name),
               CompressionCodec.ZSTD,
               summary.rows(),
               expandedBytes,
               position - chunkStart,
-              chunkStart);
+              chunkStart + dictionaryBytes);
+      if (dictionaryBytes > 0) {
+        chunk.setDictionary_page_offset(chunkStart);
+      }
       chunks.add(new ColumnChunk(0).setMeta_data(chunk.setStatistics(statistics)));
       chunkStart = -1;
       expandedBytes = 0;
+      dictionaryBytes = 0;
+      statistics = new Statistics();
       summary = Page.Summary.NO_ROWS;
     }
   }

@@ -1,0 +1,178 @@
+package dev.permacode.pipeline.counts;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Cells;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.Partition;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.ValueNumbering;
+import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.dataset.DatasetSource;
+import dev.permacode.pipeline.dataset.InputFile;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.UsageException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a reader requires of some tables, so that a count is refused and not silently low.
+ *
+ * @param ranges each combination of their steps must have a folder with a table, or a row
+ * @param madeFrom the files that the tables must sum up as they are now, if any
+ */
+public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource madeFrom) {
+  public static final Requirements NONE = new Requirements(List.of(), null);
+
+  private static final int MOST_NAMED = 5;
+
+  public void check(List<InputFile> tables, Merging merging)
+      throws IOException, InterruptedException {
+    if (!ranges.isEmpty()) {
+      checkRanges(tables, merging);
+    }
+    if (madeFrom != null) {
+      checkFresh(tables, madeFrom.codes().files());
+    }
+  }
+
+  private void checkRanges(List<InputFile> tables, Merging merging)
+      throws IOException, InterruptedException {
+    double all =
+        ranges.stream().mapToDouble(RequiredRange::steps).reduce(1, (one, other) -> one * other);
+    UsageException.check(
+        all <= RequiredRange.MOST_STEPS,
+        "--require takes at most %,d days or hours.".formatted(RequiredRange.MOST_STEPS));
+    GroupColumns columns =
+        new GroupColumns(
+            tables,
+            ranges.stream().map(RequiredRange::column).toList(),
+            "--require",
+            ReadOptions.DEFAULT,
+            merging);
+    BitSet missing = new BitSet();
+    missing.set(0, (int) all);
+    Parallel.map(tables, file -> coveredBy(columns.of(file))).forEach(missing::andNot);
+    if (!missing.isEmpty()) {
+      throw PermacodeException.invalid(
+          "The count would be too low: there is no table for %,d of the %,d that --require names: %s%s. Make those with 'permacode bitmap'."
+              .formatted(
+                  missing.cardinality(),
+                  (int) all,
+                  missing.stream()
+                      .limit(MOST_NAMED)
+                      .mapToObj(this::describe)
+                      .collect(Collectors.joining(", ")),
+                  missing.cardinality() > MOST_NAMED ? " and so on" : ""));
+    }
+  }
+
+  /** A table with no rows covers its folders, since an hour may have had no events. */
+  private BitSet coveredBy(List<Column> columns) {
+    BitSet covered = new BitSet();
+    if (columns.stream().allMatch(it -> it.input() instanceof Partition)) {
+      note(covered, i -> placeOf(ranges.get(i), (Partition) columns.get(i).input()));
+      return covered;
+    }
+    for (int section = 0; section < columns.getFirst().input().sections(); section++) {
+      try (NumberedColumns cells = new NumberedColumns()) {
+        for (int i = 0; i < ranges.size(); i++) {
+          cells.add(columns.get(i), section, numbering(ranges.get(i)));
+        }
+        for (int[][] batch; (batch = cells.next()) != null; ) {
+          int[][] places = batch;
+          IntStream.range(0, batch[0].length)
+              .forEach(row -> note(covered, i -> places[i][row] - 1));
+        }
+      }
+    }
+    return covered;
+  }
+
+  /** A cell's number is its place in the range plus one. */
+  private static ValueNumbering numbering(RequiredRange range) {
+    Map<String, Integer> known = new HashMap<>();
+    return (cells, row) ->
+        known.computeIfAbsent(Cells.of(cells, row), cell -> range.placeOf(cell) + 1);
+  }
+
+  private static int placeOf(RequiredRange range, Partition folder) {
+    byte[] value = folder.value();
+    return value == null ? -1 : range.placeOf(new String(value, StandardCharsets.ISO_8859_1));
+  }
+
+  private void note(BitSet covered, IntUnaryOperator placeInRange) {
+    long combined = 0;
+    for (int i = 0; i < ranges.size(); i++) {
+      int place = placeInRange.applyAsInt(i);
+      if (place < 0) {
+        return;
+      }
+      combined = combined * ranges.get(i).steps() + place;
+    }
+    covered.set((int) combined);
+  }
+
+  private String describe(int combined) {
+    List<String> cells = new ArrayList<>();
+    long rest = combined;
+    for (RequiredRange range : ranges.reversed()) {
+      cells.addFirst(range.column() + "=" + range.textAt(rest % range.steps()));
+      rest /= range.steps();
+    }
+    return String.join(" ", cells);
+  }
+
+  /** Outputs go by their digests alone, since another machine may have them at other paths. */
+  private void checkFresh(List<InputFile> tables, List<InputFile> rows)
+      throws IOException, InterruptedException {
+    Set<String> present =
+        MadeFrom.of(rows).stream().map(MadeFrom::digest).collect(Collectors.toSet());
+    List<InputFile> chosen = tables.stream().filter(this::mayBeInRanges).toList();
+    List<List<MadeFrom>> listed = Parallel.map(chosen, MadeFrom::listedIn);
+    for (int i = 0; i < chosen.size(); i++) {
+      for (MadeFrom output : listed.get(i)) {
+        if (!present.contains(output.digest())) {
+          throw chosen
+              .get(i)
+              .source()
+              .invalid(
+                  "it is stale, or --made-from leaves out some of its rows: the files that it sums up of %s are not those that are there now. Run its 'permacode bitmap' again."
+                      .formatted(Columns.show(output.folder())));
+        }
+      }
+    }
+    Set<String> summedUp =
+        listed.stream().flatMap(List::stream).map(MadeFrom::digest).collect(Collectors.toSet());
+    List<InputFile> due = rows.stream().filter(this::mayBeInRanges).toList();
+    for (MadeFrom output : MadeFrom.ofOutputsWith(due, rows)) {
+      if (!summedUp.contains(output.digest())) {
+        throw PermacodeException.invalid(
+            "The count would be too low: no table sums up %s as it is now. Run 'permacode bitmap' on it."
+                .formatted(output.folder()));
+      }
+    }
+  }
+
+  /** By the names of its folders. */
+  private boolean mayBeInRanges(InputFile file) {
+    return ranges.stream()
+        .allMatch(
+            range -> {
+              String folder = Partition.folderOf(file.source(), range.column());
+              byte[] value = folder == null ? null : Partition.valueOf(folder);
+              return folder == null
+                  || (value != null
+                      && range.placeOf(new String(value, StandardCharsets.ISO_8859_1)) >= 0);
+            });
+  }
+}

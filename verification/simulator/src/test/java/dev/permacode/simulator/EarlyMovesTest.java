@@ -3,6 +3,7 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
@@ -11,19 +12,22 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Loads of several writers, on eight nodes that have everything in memory. */
+/** Loads of several writers, on eight nodes. */
 class EarlyMovesTest {
   private static final int WRITERS = 6;
   private static final int ROWS = 200;
@@ -72,6 +76,42 @@ class EarlyMovesTest {
         scene.world.runFor(Duration.ofSeconds(10));
       }
     }
+  }
+
+  @Test
+  void aShortPauseMovesWorkOnlyToWarmStandIns() {
+    start(1);
+    assertThat(strikesForAShortPause()).isEqualTo(1);
+    outgrowTheCaches();
+    assertThat(strikesForAShortPause()).isZero();
+  }
+
+  /** A node's cache holds all of its dictionaries. */
+  private void outgrowTheCaches() {
+    Random random = new Random(1);
+    Strings values = new Strings();
+    while (values.totalBytes() < 16 << 20) {
+      byte[] value = new byte[10_000];
+      random.nextBytes(value);
+      values.add(value, 0, value.length);
+    }
+    DictionaryOptions options =
+        DictionaryOptions.defaults().withShards(16).withKind(ValueKind.BYTES);
+    assertThat(
+            scene.finish(scene.new Client().start(it -> it.create("large", options).load(values))))
+        .isCompleted();
+    scene.world.runFor(Duration.ofSeconds(10));
+  }
+
+  private long strikesForAShortPause() {
+    Host leader = scene.cluster.leader().orElseThrow();
+    atItsNextOffer(
+        scene.cluster.hosts().stream().filter(it -> !it.equals(leader)).findFirst().orElseThrow(),
+        process -> {
+          process.pause();
+          scene.world.after(Duration.ofMillis(600), process::resume);
+        });
+    return hour().strikes;
   }
 
   private void atItsNextOffer(Host host, Consumer<SimProcess> mishap) {

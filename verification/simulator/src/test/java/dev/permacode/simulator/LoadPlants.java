@@ -13,6 +13,14 @@ final class LoadPlants {
               "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",
               new Edit("server.leader.Stragglers", "own - MARGIN * theirs >", "own >")),
           new Plant(
+              "work moves early to stand-ins that are cold",
+              "test EarlyMovesTest aShortPauseMovesWorkOnlyToWarmStandIns",
+              new Edit("server.replica.Replica", "storedBytes.getAsLong() / 16 * 15", "0")),
+          new Plant(
+              "a silent node keeps its work though its stand-ins are warm",
+              "test EarlyMovesTest aShortPauseMovesWorkOnlyToWarmStandIns",
+              new Edit("server.leader.EarlyMoves", "struck.add(node);", "")),
+          new Plant(
               "pieces that are searched together get each other's codes",
               "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",
               new Edit("server.replica.GroupSearch", "piece.from, end)", "0, end - piece.from)"),

@@ -23,10 +23,25 @@ The first build had early moves, shared slices and a short rehearsal. Each colum
 
 So early moves worked, shared slices gained nothing that showed, and the rehearsal did half of its job.
 
+## On an idle machine
+
+This is `bin/bench fleet --warm-up 4 --hours 12 --repeats 2 --gap 700` on eight cores of an idle EPYC, three runs each in turns, with every code checked. No healthy hour had a strike.
+f7c514d6 is the first build, whose nodes cost what f77c00bd's do. At 90d0f299 the rig's writers also reconnect before the first hour.
+
+| | f7c514d6 | 90d0f299 |
+|---|---|---|
+| The median hour, s | 0.81, 0.71, 0.66 | 0.60, 0.55, 0.56 |
+| A node's mean core-seconds | 0.71, 0.70, 0.66 | 0.52, 0.51, 0.50 |
+| A node that runs an eighth of the time, times the usual | 0.8, 1.2, 1.2 | 1.2, 1.4, 1.1 |
+| A node frozen, s | 0.73, 0.78, 0.80 | 0.65, 0.62, 0.60 |
+| The leader frozen, s | 1.56, 1.55, 1.59 | 1.44, 1.58, 1.50 |
+| The first hour after a restart, times the usual | 1.7, 1.7, 2.6 | 1.5, 1.8, 1.4 |
+| Its core-seconds, on a node | 2.9, 2.6, 3.0 | 1.0, 1.1, 1.0 |
+
 ## Early moves
 
 In a load of several parts, the leader asks each node for its pace every 25 ms (`Lookout`). A node that is silent or far behind for 100 ms, or for as long as the move would take, gets a strike if its stand-ins have everything in memory (`EarlyMoves`).
-No stand-in is judged, and at most an eighth of the nodes are avoided, so strikes can't cascade. The simulator's storms reach such moves (`WORK_MOVED_EARLY`), and so does its drill of erasures, imports, renames and restores.
+No stand-in is judged, and at most an eighth of the nodes are avoided, so strikes can't cascade. The simulator's storms reach such moves (`WORK_MOVED_EARLY`), in 26 seeds of 200, and its drill of erasures, imports, renames and restores has loads of two parts.
 
 The rule doesn't help workers that share files. They contribute to one part, so the leader hears of them only once all have delivered. Nor can anyone stand in for a slow worker that reads its own files.
 While other programs took half of the rig's cores, 3 of 20 hours with no mishap had a strike. Those nodes were probably behind indeed, and it cost time only.
@@ -64,6 +79,9 @@ Each group of rows is one cluster, and each figure a node's median over 10 to 14
 
 Without traps the compiler also gives up intrinsics that need them. Each copy from the cache called `Array.getLength` through JNI.
 Low thresholds compile code that runs 50 times an hour, for 4 ms a method and no gain.
+
+**Without a rehearsal the new flags lose.** In one cluster with rehearsals off, hours 2 to 8 cost a node 14.0 core-seconds with them, and 8.5 and 9.3 with the old ones. So a node that has too little memory to rehearse keeps the old flags.
+The launcher can't know the other two cases, a small cluster and a load that comes during the rehearsal. Those pay that price in their first hours, and gain in later ones.
 
 Workers on two cores get the same flags, and no vectors: all of a fleet's workers took those up in the same hour, for 1.6 core-seconds each. Their hours were not timed.
 

@@ -112,3 +112,24 @@ These are shares of a warm node's samples, before the changes below. No method h
 | Leaving files of 5 MB unmerged | It puts the same merges off until after any benchmark |
 | Planning no reads when all is cached | 2% of the samples, and a wrong guess costs a read for each hit |
 | Telling the node how many writers to wait for | It changes the protocol. Their pieces come about 1 ms apart, so a gap of 10 ms tells as well |
+
+## One machine is no faster
+
+None of this touches a lone writer's large pieces. In turns on an idle EPYC, three runs of five standard hours had medians of 1.34, 1.95 and 1.37 s at f77c00bd, and 1.34, 1.38 and 1.33 at 7d71e969, for 32 to 37 core-seconds. Five times DuckDB's speed needs about 1.0 s and 25.
+
+**What stands in the way** is that no pass is large. This is a tenth of the standard hour at 116a7fae, on the busy Xeon, in hours 4 to 8. The worker has half of the core-seconds at full size.
+
+| The worker | % | A node | % |
+|---|---|---|---|
+| Snappy | 17 | Probing runs, in both searches | 12 |
+| Reading the file, with its checksums; taking values | 7; 5 | Comparing hits | 8 |
+| Finding repeats, which misses the cache | 10 | Unpacking, hashing and answering | 9 |
+| The rule; hashing; packing; slots | 3; 4; 3; 3 | Staging and copying | 10 |
+| Sorting and cutting pieces | 13 | Saving, checking and merging runs | 10 |
+| Spreading and writing codes | 7 | Sockets and codec | 13 |
+| The compiler; all else | 8; 20 | The compiler; all else | 18; 20 |
+
+Removing the largest row of each side would save about 15%, and 30% is needed. The [floors](node-hour.md#stages) of 16 ns a row and 31 ns a key come to under 3 core-seconds, but they leave out R4's second search and read-backs, and two of three replicas' upkeep.
+So the next step is a design that does less, and not tuning. The likeliest is an index that one replica merges and the others copy. That was not tried.
+
+The first load, `--local`, 20,000 files, decode, export and pinned reads were not changed, and [their causes](other-inputs.md#what-stops-the-rest) stand. Rehearsals don't help those benchmarks, whose clusters are new and small when their processes start.

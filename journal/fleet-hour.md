@@ -43,6 +43,8 @@ f7c514d6 is the first build, whose nodes cost what f77c00bd's do. At 90d0f299 th
 In a load of several parts, the leader asks each node for its pace every 25 ms (`Lookout`). A node that is silent or far behind for 100 ms, or for as long as the move would take, gets a strike if its stand-ins have everything in memory (`EarlyMoves`).
 No stand-in is judged, and at most an eighth of the nodes are avoided, so strikes can't cascade. The simulator's storms reach such moves (`WORK_MOVED_EARLY`), in 26 seeds of 200, and its drill of erasures, imports, renames and restores has loads of two parts.
 
+The aged rig had no strike in 14 healthy hours, on a host that was six times overloaded: `bin/aged-hour --nodes 8 --shrink 100 --writers 8 --kinds usual,uneven --cache 0 --node-cache 3072`, at 116a7fae.
+
 The rule doesn't help workers that share files. They contribute to one part, so the leader hears of them only once all have delivered. Nor can anyone stand in for a slow worker that reads its own files.
 While other programs took half of the rig's cores, 3 of 20 hours with no mishap had a strike. Those nodes were probably behind indeed, and it cost time only.
 

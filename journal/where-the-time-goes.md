@@ -123,7 +123,7 @@ The bytes are those of today's design, so a design that writes fewer has a lower
 
 `--records` keeps a folder for each load, with `command.json` and a `machine-NAME.json` for each machine. A machine's file has its phases' ends, its samples, and its host's name and rates, with times in seconds since 1970.
 It is made without any knowledge of the other machines, and the table is made from these files' contents alone. So `bin/bench merge-timelines` can take 250 machines' files once they are copied into one folder.
-Their clocks must agree to a few milliseconds. There is no command yet that runs the recorder by itself on such a machine.
+Their clocks must agree to a few milliseconds. `bin/bench record-timeline` runs the recorder by itself on such a machine, and [`bin/fleet-hour`](../docs/benchmarks.md#on-a-real-fleet) does so on all.
 
 ## Options that were not taken
 

@@ -33,10 +33,11 @@ final class Fencing {
 
   private final Looks own;
 
-  /** For when this voter can't reach the witness, and another can. */
+  /** For when this voter can't reach the witness or has yet to mount it, and another can. */
   private final Looks throughAnother;
 
   private int askedOthers;
+  private volatile boolean anotherHasTheRecord;
 
   /**
    * Looks at the witness by one way, one at a time. A look may hang for as long as the way does.
@@ -98,7 +99,11 @@ final class Fencing {
           survey.found().stream().filter(it -> it.id() != survey.own().id()).toList();
       if (own.fail() && !others.isEmpty()) {
         Peer other = others.get(askedOthers++ % others.size()).peer();
-        throughAnother.start(() -> look(registerAt(other), survey, gate, fences));
+        throughAnother.start(
+            () -> {
+              anotherHasTheRecord = look(registerAt(other), survey, gate, fences);
+              return anotherHasTheRecord;
+            });
       }
       own.start(() -> look(register, survey, gate, fences));
     }
@@ -125,7 +130,7 @@ final class Fencing {
         .mark();
   }
 
-  /** Returns whether the witness answered. */
+  /** Returns whether it found the record. */
   private boolean look(Register way, VoterSurvey survey, Gate gate, boolean mayFence) {
     AtomicBoolean fences = new AtomicBoolean();
     try {
@@ -142,13 +147,15 @@ final class Fencing {
                     ? termAfter(Math.max(found.term(), survey.highestTerm()))
                     : found.term();
               });
-      voter.noteRecord(gate, mark, fences.get() && mark.isPresent());
+      if (mark.isPresent() || !anotherHasTheRecord) {
+        voter.noteRecord(gate, mark, fences.get() && mark.isPresent());
+      }
       if (fences.get() && mark.isPresent()) {
         LOG.log(
             Level.INFO,
             "This catalog voter has fenced off " + survey.absences().silent() + " in the witness.");
       }
-      return true;
+      return mark.isPresent();
     } catch (PermacodeException nextTime) {
       LOG.log(Level.DEBUG, nextTime.getMessage());
       return false;

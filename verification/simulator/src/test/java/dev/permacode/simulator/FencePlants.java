@@ -69,6 +69,10 @@ final class FencePlants {
               "test RecordTest aLoneSurvivorServesAConfirmedVersionThatItsCatalogHasYetToNote",
               new Edit("server.CatalogService", "isUnnoted && hasLeader", "isUnnoted")),
           new Plant(
+              "a voter whose witness is not mounted asks no other",
+              "test RecordTest aVoterThatRestartsWithItsWitnessUnmountedFencesThroughAnother",
+              new Edit("consensus.Fencing", "return mark.isPresent();", "return true;")),
+          new Plant(
               "the storms' nodes sweep by what the witness lacks",
               new Edit("server.replica.Replica", "witnessed.restrict(progress)", "progress")),
           new Plant(

@@ -92,6 +92,18 @@ class RecordTest extends OperatedCluster {
   }
 
   @Test
+  void aVoterThatRestartsWithItsWitnessUnmountedFencesThroughAnother() {
+    followers.getLast().losePower();
+    witness.unmountOn(followers.getFirst());
+    followers.getFirst().losePower();
+    followers.getFirst().startIfDown();
+    long start = scene.world.nanos();
+
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    assertThat(scene.since(start)).isLessThan(A_WHILE.plus(PROMPTLY));
+  }
+
+  @Test
   void aVoterGetsANewVolumeWhileAnotherRestarts() {
     followers.getFirst().stopWith(Drive.Image.EMPTY);
     leader.losePower();

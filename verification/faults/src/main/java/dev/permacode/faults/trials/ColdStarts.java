@@ -1,7 +1,11 @@
 package dev.permacode.faults.trials;
 
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.faults.clients.Audit;
 import dev.permacode.faults.clients.Library;
+import dev.permacode.faults.clients.Recorder;
 import dev.permacode.faults.cluster.Cluster;
 import dev.permacode.faults.cluster.Folders;
 import dev.permacode.faults.cluster.Node;
@@ -19,10 +23,12 @@ import java.util.function.Consumer;
 final class ColdStarts {
   private final Cluster cluster;
   private final Audit audit;
+  private final Recorder recorder;
   private final Path folder;
   private int made;
 
-  ColdStarts(Cluster cluster, Audit audit, Path folder) {
+  ColdStarts(Cluster cluster, Audit audit, Recorder recorder, Path folder) {
+    this.recorder = recorder;
     this.cluster = cluster;
     this.audit = audit;
     this.folder = folder;
@@ -41,11 +47,30 @@ final class ColdStarts {
     try {
       try (Cluster copy = cluster.copyWithout(wiped, home)) {
         copy.mend();
-        expectConfirmed.accept(copy.connect(Trial.PROBE, Duration.ofSeconds(15)));
+        Library client = copy.connect(Trial.PROBE, Duration.ofSeconds(15));
+        recorder.expectSoon("a cold start gets a leader", () -> seekLeader(client.permacode));
+        expectConfirmed.accept(client);
       }
       Folders.delete(home);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Copied files may be old, so beside a wiped voter they wait for an operator. That resume is
+   * refused if the witness has more than they do.
+   */
+  private static String seekLeader(Permacode copy) {
+    try {
+      ClusterStatus status = copy.status();
+      String advice = status.problems().toString();
+      if (status.leader().isEmpty() && advice.contains("are without their logs")) {
+        copy.resumeWithNothingLost();
+      }
+      return status.leader().isEmpty() ? advice : "";
+    } catch (PermacodeException notYet) {
+      return String.valueOf(notYet.getMessage());
     }
   }
 }

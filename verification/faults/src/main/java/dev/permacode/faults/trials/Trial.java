@@ -59,7 +59,7 @@ public final class Trial {
             recorder, probe, cluster.launcher(cluster.clientParty(0)), cluster.files(), seed);
     this.audit = workload.audit;
     this.random = new SplittableRandom(~seed);
-    this.coldStarts = new ColdStarts(cluster, audit, folder);
+    this.coldStarts = new ColdStarts(cluster, audit, recorder, folder);
     if (cluster.has(Feature.COLD_STARTS)) {
       audit.whenAllIsWell(coldStarts::withoutNext);
     }

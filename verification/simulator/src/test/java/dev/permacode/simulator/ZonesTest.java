@@ -2,6 +2,13 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Request;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.cluster.Observer;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Permacode;
@@ -122,6 +129,31 @@ class ZonesTest {
     stream.loadFor(TO_FIND_OUT);
 
     assertThat(stream.load(40).strikes()).isZero();
+  }
+
+  @Test
+  void aReplacedMachineFillsFromManyPeers() {
+    Stream stream = new Stream(new Scene(1, 12, 3, 96, 1 << 30, true));
+    stream.load(10_000);
+    Host replaced = stream.scene.cluster.hosts().getLast();
+    Map<String, Integer> reads = new TreeMap<>();
+    stream.scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (request instanceof NodeRequest.Salvage && from.host().equals(replaced.name())) {
+              reads.merge(to.host(), 1, Integer::sum);
+            }
+          }
+        });
+
+    replaced.stopWith(Drive.Image.EMPTY);
+    replaced.startIfDown();
+    stream.scene.world.runFor(TO_FIND_OUT);
+
+    assertThat(stream.status().dictionaries().getFirst().shardsDegraded()).isZero();
+    int all = reads.values().stream().mapToInt(it -> it).sum();
+    assertThat(reads.values()).hasSizeGreaterThanOrEqualTo(4).allMatch(it -> 3 * it <= all);
   }
 
   /** The first two nodes share a rack. */

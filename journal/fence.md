@@ -266,4 +266,8 @@ A voter that can't reach the witness asks another to raise the term for it. Afte
 
 A tester (a model) then copied a folder's witness over an earlier copy. That left two heads, a reader took either, and a confirmed code was given again. Such a record is now refused.
 
+The tester also starved an eviction: a cluster 200 ms from the witness never won a race with one that committed 13 times a second, and all of its own loads waited behind that resume.
+A dropped copy now needs no eviction, and a `resume` first tries to rewrite each rival's record, and is refused if it can't within 2 s. A rival that gets busy just after that try still holds up every load, until it pauses.
+The cure would be a flag that makes the rival evict itself, which was not built.
+
 `Room.areVerified`, the wait of a full disk, has no planted bug. `ActsOnlyOnceWitnessed` takes the catalog as it is when a record is sent, so it can't see a position that is too early.

@@ -275,7 +275,24 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
-  void anOriginalThatIsBusyWithAnotherDictionaryIsEvicted() {
+  void aResumeThatIsTooFarFromABusyOriginalIsRefusedUntilThatDropsItsCopy() {
+    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ZERO));
+    cluster.witness.slowDown(Duration.ofMillis(100));
+    keepTheOriginalBusy();
+
+    assertThat(scene.finish(standby.start(it -> it.resume(IDS, 2))))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("commits too often");
+    assertThat(standby.<Long>call(it -> load(it, "unrelated", "x"))).isEqualTo(1);
+
+    call(it -> it.drop(IDS));
+    standby.call(it -> it.resume(IDS, 2));
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+  }
+
+  private Scene.Client keepTheOriginalBusy() {
     Scene.Client busy = scene.new Client();
     assertThat(
             busy.start(
@@ -284,6 +301,12 @@ class RivalsTest extends OperatedCluster {
                         .mapToLong(row -> load(it, "other", "row-" + row))
                         .sum()))
         .isNotDone();
+    return busy;
+  }
+
+  @Test
+  void anOriginalThatIsBusyWithAnotherDictionaryIsEvicted() {
+    Scene.Client busy = keepTheOriginalBusy();
 
     standby.call(it -> it.resume(IDS, 2));
 

@@ -452,6 +452,11 @@ final class WitnessKeeper {
             });
   }
 
+  /** Of those that the last check found. */
+  void requireRivalsEvictable(DictionarySpec spec) {
+    round.requireRivalsEvictable(spec);
+  }
+
   /** Those that are dropped or lost, and for a fresh restore those of any cluster. */
   Incarnations incarnationsBesides(DictionarySpec spec) {
 

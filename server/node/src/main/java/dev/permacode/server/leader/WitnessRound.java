@@ -261,6 +261,10 @@ final class WitnessRound {
     return lastRead.flatMap(it -> it.doubtAbout(spec.id(), spec.origin()));
   }
 
+  void requireRivalsEvictable(DictionarySpec spec) {
+    lastRead.ifPresent(it -> it.requireRivalsEvictable(spec.origin()));
+  }
+
   /** By the last round: what each cluster with another origin has had. */
   Collection<List<Reached>> ofStrangers() {
     return lastRead.map(it -> it.strangers().reached()).orElse(List.of());

@@ -1,6 +1,7 @@
 package dev.permacode.server.witness;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
@@ -9,6 +10,7 @@ import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.legacy.ContestedFlags;
 import dev.permacode.server.witness.WitnessFiles.Contents;
 import dev.permacode.server.witness.WitnessFiles.Strangers;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,8 @@ import java.util.stream.Stream;
  */
 public record Claims(
     Witness witness, Scheduler scheduler, Catalog catalog, Contents own, Strangers strangers) {
+  private static final Duration TO_TRY_A_RIVAL = Duration.ofSeconds(2);
+
   public Claims with(Contents other) {
     return new Claims(witness, scheduler, catalog, other, strangers);
   }
@@ -177,7 +181,8 @@ public record Claims(
             });
     for (ClusterRecord theirs : strangers.records()) {
       List<WitnessRecord.Eviction> evictions =
-          sharedWith(theirs.record().entryWithClaim(), taken)
+          taken.stream()
+              .filter(it -> hasCopyOf(theirs, it.origin()))
               .map(it -> new WitnessRecord.Eviction(own.cluster(), it))
               .toList();
       if (!evictions.isEmpty()
@@ -187,6 +192,37 @@ public record Claims(
     }
     return own.recordsOfKin().stream()
         .allMatch(it -> it.replaceWith(it.record(), scheduler).isPresent());
+  }
+
+  /** A dropped copy gives codes again only after a resume, whose own claim then meets this one. */
+  private static boolean hasCopyOf(ClusterRecord theirs, long origin) {
+    return WitnessFiles.reachedIn(List.of(theirs.record().entryWithClaim())).stream()
+        .anyMatch(it -> it.origin() == origin && !it.isDropped());
+  }
+
+  /**
+   * Comes before a resume commits, since from then on all loads wait for its evictions. It rewrites
+   * each rival's record as it is, which shows that there is time for that between the rival's
+   * writes.
+   */
+  public void requireRivalsEvictable(long origin) {
+    for (ClusterRecord theirs : strangers.records()) {
+      Deadline deadline = new Deadline(scheduler, TO_TRY_A_RIVAL);
+      while (hasCopyOf(theirs, origin) && !isRewritten(theirs.readAgain())) {
+        if (deadline.passed()) {
+          throw PermacodeException.invalid(
+              "Another cluster has this dictionary too, and commits too often for this one to take it over (see %s in the witness). Drop the dictionary there, or pause that cluster's loads, and run this again."
+                  .formatted(theirs.name()));
+        }
+      }
+    }
+  }
+
+  /** One that has gone or is damaged must stay so, and is judged when the claim is made. */
+  private boolean isRewritten(ClusterRecord theirs) {
+    return !theirs.exists()
+        || theirs.isDamaged()
+        || theirs.replaceWith(theirs.record(), scheduler).isPresent();
   }
 
   private static Stream<Reached> sharedWith(WitnessEntry theirs, List<Reached> taken) {

@@ -47,6 +47,10 @@ public final class ClusterRecord {
     }
   }
 
+  ClusterRecord readAgain() {
+    return read(store, cluster);
+  }
+
   static String nameOf(long cluster) {
     return "%016x%s".formatted(cluster, ENDING);
   }

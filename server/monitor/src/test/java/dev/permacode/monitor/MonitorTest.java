@@ -54,15 +54,18 @@ class MonitorTest {
 
       cluster.signal("STOP", 2);
       await(0, "/restartable", "is down.\n503");
+      cluster.signal("STOP", 0);
       long killed = cluster.pid(1);
       cluster.signal("KILL", 1);
       Cli.waitUntil(() -> !TestCluster.isRunning(killed));
       cluster.start("--no-wait").succeeded();
-      await(1, "/ready", "must hear from every other voter");
+      await(1, "/ready", "It needs 2 of its 3 voters");
       assertThat(get(1, "/ready")).endsWith("503");
       assertThat(get(1, "/health")).endsWith("200");
       assertThat(get(1, "/metrics")).contains("permacode_ready 0.0");
 
+      cluster.signal("CONT", 0);
+      await(1, "/ready", "\n200");
       cluster.signal("CONT", 2);
       await(1, "/restartable", "\n200");
     }

@@ -10,6 +10,7 @@ import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.HttpProxy;
 import dev.permacode.testkit.Minio;
 import java.net.URI;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,9 +54,15 @@ final class SwapTest {
     Callable<List<Optional<String>>> writer =
         () -> {
           List<Optional<String>> replaced = new ArrayList<>();
-          while (replaced.size() < SWAPS_EACH) {
-            Optional<String> tag = file.read().map(SwapFile.Revision::tag);
-            file.swap(tag, fresh()).ifPresent(_ -> replaced.add(tag));
+          for (int unknown = 0; replaced.size() < SWAPS_EACH; ) {
+            try {
+              Optional<String> tag = file.read().map(SwapFile.Revision::tag);
+              file.swap(tag, fresh()).ifPresent(_ -> replaced.add(tag));
+            } catch (FileSystemException e) {
+              // MinIO hangs up after a refusal, and every retry may meet such a connection.
+              assertThat(e).hasMessageContaining("no answer came");
+              assertThat(++unknown).isLessThan(SWAPS_EACH);
+            }
           }
           return replaced;
         };

@@ -71,7 +71,7 @@ public final class Monitor {
     return obstacle.isEmpty() ? obstacleToRestart(node.clusterStatus(true)) : obstacle;
   }
 
-  /** A voter that restarts needs all of the others, and a shard needs its two other replicas. */
+  /** The catalog and every shard must keep a majority without the node. */
   static String obstacleToRestart(ClusterStatus status) {
     if (!status.ready()) {
       return String.join(" ", "Loads can't commit.", String.join(" ", status.problems())).strip();

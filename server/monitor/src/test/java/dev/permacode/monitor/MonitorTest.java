@@ -36,6 +36,16 @@ class MonitorTest {
         .toList();
   }
 
+  private boolean pollingAsksForNoStatus() throws Exception {
+    List<Object> before = List.of(statusesAskedOf(0), statusesAskedOf(1), statusesAskedOf(2));
+    assertThat(before.toString()).contains("status");
+    for (int node = 0; node < 3; node++) {
+      assertThat(get(node, "/health")).endsWith("200");
+      assertThat(get(node, "/ready")).endsWith("200");
+    }
+    return before.equals(List.of(statusesAskedOf(0), statusesAskedOf(1), statusesAskedOf(2)));
+  }
+
   @Test
   void readinessWaitsForTheGateAndPollingSparesTheLeader() throws Exception {
     try (TestCluster cluster = TestCluster.of(3, "--http-port", port)) {
@@ -43,14 +53,8 @@ class MonitorTest {
       for (int node = 0; node < 3; node++) {
         await(node, "/restartable", "\n200");
       }
-      List<Object> before = List.of(statusesAskedOf(0), statusesAskedOf(1), statusesAskedOf(2));
-      assertThat(before.toString()).contains("status");
-      for (int node = 0; node < 3; node++) {
-        assertThat(get(node, "/health")).endsWith("200");
-        assertThat(get(node, "/ready")).endsWith("200");
-      }
-      assertThat(List.<Object>of(statusesAskedOf(0), statusesAskedOf(1), statusesAskedOf(2)))
-          .isEqualTo(before);
+      // The leader may count the last request above only after it has answered.
+      Cli.waitUntil(this::pollingAsksForNoStatus);
 
       cluster.signal("STOP", 2);
       await(0, "/restartable", "is down.\n503");

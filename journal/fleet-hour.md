@@ -59,6 +59,9 @@ While other programs took half of the rig's cores, 3 of 20 hours with no mishap 
 | A thousand handshakes | The profile | Workers connect between loads, and so do the rig's writers now. This changes the benchmark: `--connect-late` is the old way | 2.9 times the usual to 1.7, with all of the above |
 | Each writer that waited for the witness woke all the others | 9% of the leader's samples, in the commit | Waiters wake only the keeper. Relays spare a real fleet most of this | Not timed alone |
 
+**With real workers the first hour still takes twice the usual.** `bin/fleet-hour` on three machines, played on the busy Xeon, took 2.57 s and then 1.22 to 1.31, once. The nodes used 2.4 core-seconds against 1.9, but the workers 3.9 against 1.3.
+A worker rehearses a plain `load` into 32 shards. It doesn't rehearse the messages between a command and its workers, or thousands of small pieces, and 0.65 s of that hour lay outside the workers' phases. That is the next thing to add.
+
 A wrong guess was to lower both compilers' priority after the rehearsal. Code that had been thrown away then stayed in the interpreter. Only the optimising compiler gives way now, which [gained 0.14 s on real machines](many-workers.md#two-last-questions).
 
 ## The compiler's flags on two cores

@@ -198,6 +198,13 @@ public final class Erased {
         .min(Comparator.comparingLong(Grace::version));
   }
 
+  /** The grace of the oldest erasure after a version. */
+  public Optional<Grace> oldestAfter(long version) {
+    return Stream.concat(Stream.of(over), deferred.stream().map(Deferred::grace))
+        .filter(grace -> grace.version() > version)
+        .findFirst();
+  }
+
   /**
    * The grace of the oldest erasure whose strings may still be among some of a shard's positions.
    *

@@ -194,6 +194,33 @@ class GrowthTest extends OperatedCluster {
     assertThat(isOnAnyDisk(SECRET)).isFalse();
   }
 
+  private long purgeDeadline() {
+    return call(Permacode::status).dictionaries().stream()
+        .mapToLong(it -> it.purgeByMillis())
+        .max()
+        .orElseThrow();
+  }
+
+  @Test
+  void aPurgeStaysDueWhileTheCopyHasItsBytes() {
+    load(IDS, SECRET);
+    copy(10);
+    run(
+        it ->
+            it.dictionary(IDS)
+                .latest()
+                .erase(new Codes(new long[] {1}), Duration.ofMinutes(2))
+                .awaitHidden());
+    scene.world.runFor(Duration.ofMinutes(5));
+    assertThat(isOnAnyDisk(SECRET)).isTrue();
+    assertThat(purgeDeadline()).isPositive();
+
+    copy(0);
+    scene.world.runFor(Duration.ofMinutes(1));
+    assertThat(isOnAnyDisk(SECRET)).isFalse();
+    assertThat(purgeDeadline()).isZero();
+  }
+
   @Test
   void aLoadThatRacesWithTheSwapIsKeptOrRefused() {
     Random random = new Random(1);

@@ -16,6 +16,7 @@ import dev.permacode.storage.ShardHolding;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tells a dictionary's files of its erasures. It runs before the node takes in any version's
@@ -179,7 +181,27 @@ final class Erasures {
                 Drops.keptOriginalOf(machine, holdings.spec().id())
                     .flatMap(_ -> holdings.erased().oldest())
                     .map(grace -> new Holdings.PurgeOwed(grace, 0))
-                    .or(holdings::purgeOwed));
+                    .or(this::oldestOwedHereOrByTwin));
+  }
+
+  private Optional<Holdings.PurgeOwed> oldestOwedHereOrByTwin() {
+    return Stream.concat(holdings.purgeOwed().stream(), owedByTwin().stream())
+        .min(Comparator.comparingLong(it -> it.grace().version()));
+  }
+
+  /** A copy in more shards keeps the bytes of the erasures that it has yet to catch up with. */
+  private Optional<Holdings.PurgeOwed> owedByTwin() {
+    return machine
+        .membership()
+        .topology()
+        .twinOf(holdings.spec())
+        .flatMap(
+            twin ->
+                machine.membership().ask(new CatalogRequest.ListDictionaries()).present().stream()
+                    .filter(it -> it.id() == twin.id())
+                    .findAny())
+        .flatMap(twin -> holdings.erased().oldestAfter(twin.version()))
+        .map(grace -> new Holdings.PurgeOwed(grace, 0));
   }
 
   Optional<Reply.Purge> purge() {

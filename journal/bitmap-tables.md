@@ -46,7 +46,19 @@ It stayed because a question over weeks has many cells in each set. The row with
 
 ### Against the targets
 
-[The page](../docs/counts.md#speed) has the figures of 8f15c942. "Before" is one earlier run on another machine of that kind, and not in turns. DuckDB's own times differed by up to a third between the two.
+These are the seconds of 8f15c942 on dense cells, with a warm worker, and then for `count(distinct)` on the UUIDs. Each is the median of three in turns on an idle 32-core EPYC, with our worst in brackets.
+
+| Days, rows a day, campaigns | A day's `bitmap`; DuckDB | Users; DuckDB | Retention; DuckDB | Users in Spark SQL; on strings |
+|---|---|---|---|---|
+| 4, 41,500, 1,000 | 0.20 (0.21); 0.13 | 0.17 (0.18); 0.19 | 0.15 (0.18); 0.21 | 0.30 (0.88); 0.64 |
+| 30, 4 million, 1,000 | 0.18 (0.20); 0.28 | 0.24 (0.25); 2.86 | 0.27 (0.29); 3.43 | 1.02 (1.19); 12.7 |
+| 30, 17 million, 1,000 | 0.30 (0.31); 0.56 | 0.42 (0.43); 10.5 | 0.49 (0.49); 16.1 | |
+| 1, 83 million, 1,000 | 0.53 (0.69); 1.62 | 0.16 (0.19); 1.63 | | |
+| 2, 83 million, 200,000 | 1.20 (1.28); 2.31 | 0.59 (0.64); 4.92 | 0.70 (0.74); 5.90 | |
+
+    bin/bench counts --nodes 1 --dictionary 10000000 --days 30 --scale 0.05 --campaigns 1000 --in-spark
+
+Below, "Before" is one earlier run on another machine of that kind, and not in turns. DuckDB's own times differed by up to a third between the two.
 
 | Work | Before, s | After, s | Times its rival | Target |
 |---|---|---|---|---|
@@ -126,6 +138,29 @@ The first five rows' counts were equal to DuckDB's on the strings, and Spark's l
 
 Trino was timed only on rows that it generated, making the days' bitmaps and then merging them. That took 0.20 s (0.23) for 40,000 rows and 2.5 (3.5) for 10 million, against 0.13 and 1.6 for its own
 `count(DISTINCT)` of the codes, with equal totals. So bitmaps pay there only once they are stored. No test has Trino read a table's Parquet files.
+
+## Sparse cells
+
+The figures above came from a dictionary of 10 million and a thousand groups. A real table is cut by several columns, so most of its cells have a few members, and each cost several times as much as its members did.
+
+| Choice | Why | What lost |
+|---|---|---|
+| Small cells are merged as plain lists | A container for each member was most of the work | One path for every cell |
+| A table has row groups of 512 KB, with each name once in each | A filter judges a name once, and other engines can skip by the statistics | |
+| `count` itself skips no row group by its statistics | The guards against other spellings need every name | The quickest answer for one group |
+| `--span` and `--pairs` are options of `count` | A curve or an overlap then reads the tables once | A command for each day or pair |
+
+These are core-seconds of one cold command each, on 3 busy cores and [the page's month](../docs/counts.md#speed). The answers were equal.
+
+| Question | f77c00bd | 20be391b | Target on 4 cores, s | Measured on 3 busy ones, warm, s |
+|---|---|---|---|---|
+| Top ten | 15.2 | 6.0 | 0.5 | 1.1 |
+| By campaign | 43.4 | 16.1 | 2.5 | 3.2 |
+| By campaign, country and day | 47.9 | 12.1 | 2.5 | 4.1 |
+| One campaign and country | 15.1 | 2.9 | 0.2 | 0.59 |
+| Overlaps | No such option | 4.3 | 0.5 | 0.71 |
+
+**No target is shown to be met,** and no idle 4 cores were tried. A quarter of a warm process's samples are in `PairNumbers.slotOf`, which finds a cell's group. Three of the questions take two to three times as long once the codes are spread, and that was not profiled.
 
 ## Next
 

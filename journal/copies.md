@@ -42,3 +42,14 @@ The command reads a page of versions' strings, holds them against the old digest
 - A race of loads against `replace` at random times never hit the millisecond between the leader's check and the entry, so its planted bug lived. A paused node now holds that window open.
 
 Reading the code found a third: `erase` would have said that the bytes were gone while the copy had them on the same disks. It now waits for the copy too.
+
+A tester found two more. A purge's deadline passed unseen while the copy beside the original had not caught up, so the original now owes that purge until it has (`GrowthTest.aPurgeStaysDueWhileTheCopyHasItsBytes`).
+The other is open. A held leader writes nothing to the witness, so it learns of a promotion only at its idle check, up to 30 s later, and answers for "latest" meanwhile. The manual says so.
+
+## Against the targets
+
+The targets are for 300 million strings, which was not run. [The page](../docs/copies.md#costs) has the figures for 10 million.
+
+A catch-up took 7 times as long as its hour's backup, against a target of 2. About 3.2 of its 7 core-seconds are the command's own, since `restore` starts cold while `backup` goes to the warm worker. It also writes three replicas.
+
+`bin/bench erasures` at that size had all three nodes write 0.1 MB for ten values, and 484 MB in the one purge of three such erasures. The backups after them wrote 65, 78 and 94 MB. That is under the target of 150, but the whole backup was only 160 MB, so it proves little.

@@ -79,6 +79,7 @@ A restore of a million forged versions, of three strings each, took 592 s and 1,
 and paid for a request to each shard, a file and its merges. The leader also opened a sealed file twice for each version that a node asked about.
 
 A pass now takes up to 65,536 versions, while they fit the heap's share and one file. Sealed records that follow each other are read 64 at a time.
+Together these brought the same restore to 381 core-seconds, and 181 s on a busier host. A third of what is left is the voters' own applying and sealing of the records.
 
 ### Why the records are not thinned
 

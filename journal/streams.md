@@ -73,6 +73,9 @@ Leaving a stream's ids out of the index altogether was the first idea, since nob
 
 Still growing: about 100 bytes for each sealed file, which has some 800 of a stream's versions; 4 bytes for each id that a user chose; and the records on disk, which are not thinned.
 
+With ten million forged versions, a restarted node's heap was 32.1 MB, against 29.5 with 22. A decode of scattered codes took 11 times as long, since each code's version is a read at a voter. That was left.
+`permacode versions` held every version in memory, and now takes `--last`.
+
 ### Repairs and restores
 
 A restore of a million forged versions, of three strings each, took 592 s and 1,805 core-seconds on three nodes that shared four cores. A repair's pass took 1,024 versions, however few strings they had,

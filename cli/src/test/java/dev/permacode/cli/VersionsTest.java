@@ -46,6 +46,14 @@ final class VersionsTest extends Workbench {
              {"version": 3, "load_id": "three", "new": 0, "size": 2, "retired": 0}]
             """);
     assertThat(run("versions").succeeded().out().lines()).hasSize(4);
+    assertThat(run("versions", "--json", "--last", 2).json().findValuesAsString("load_id"))
+        .containsExactly("two", "three");
+    assertThat(
+            run("versions", "--json", "--last", 5, "--up-to", 1)
+                .json()
+                .findValuesAsString("load_id"))
+        .containsExactly("one");
+    run("versions", "--last", -1).failed(1, "negative");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(description = "List a dictionary's versions, oldest first.")
 final class VersionsCommand extends DictionaryCommand {
@@ -23,9 +24,16 @@ final class VersionsCommand extends DictionaryCommand {
       @Nullable String time,
       @Nullable String credential) {}
 
+  @Option(names = "--last", paramLabel = "<count>", description = "Only so many of the newest.")
+  private long last = Long.MAX_VALUE;
+
+  @Option(names = "--up-to", paramLabel = "<version>", description = "None after this one.")
+  private long upTo = Long.MAX_VALUE;
+
   @Override
   void run(Permacode permacode) {
-    List<Row> rows = dictionary(permacode).versions().stream().map(VersionsCommand::row).toList();
+    List<Row> rows =
+        dictionary(permacode).lastVersions(last, upTo).stream().map(VersionsCommand::row).toList();
     Table table =
         new Table("VERSION", "LOAD", "NEW", "SIZE", "RETIRED", "KIND", "TIME", "CREDENTIAL");
     for (Row row : rows) {

@@ -143,11 +143,12 @@ final class Opened {
     return version;
   }
 
-  List<Version> versions() {
-    long newest = newest(false).lineage().head().version();
+  List<Version> versions(long count, long upTo) {
+    long last = Math.min(upTo, newest(false).lineage().head().version());
+    long before = Math.max(0, last - count);
     List<Version> versions = new ArrayList<>();
-    while (versions.size() < newest) {
-      versions.addAll(list(versions.size() + 1L, newest).versions());
+    while (before + versions.size() < last) {
+      versions.addAll(list(before + versions.size() + 1, last).versions());
     }
     return versions;
   }

@@ -21,13 +21,15 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A gateway of the cluster, and the Python program that calls it. */
 public final class GatewayProcess implements Closeable {
+  static final int PORTS = 2;
+
   private final Process process;
   private final Map<String, String> addresses;
 
   public GatewayProcess(Cluster cluster, List<String> arguments) throws IOException {
     // The JDK keeps only five idle connections otherwise.
     System.setProperty("http.maxConnections", "1024");
-    int port = Cluster.freePorts(2);
+    int port = cluster.basePort() + cluster.size() + FarWitness.PORTS;
     String flight = "127.0.0.1:" + port;
     String http = "127.0.0.1:" + (port + 1);
     List<String> command = new ArrayList<>(List.of(cluster.launcher().toString(), "gateway"));

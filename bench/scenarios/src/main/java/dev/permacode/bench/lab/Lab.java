@@ -63,7 +63,7 @@ public final class Lab implements Closeable {
     int basePort =
         options.basePort != null
             ? options.basePort
-            : Cluster.freePorts(state.nodes() + FarWitness.PORTS);
+            : Cluster.freePorts(state.nodes() + FarWitness.PORTS + GatewayProcess.PORTS);
     Cluster plain =
         new Cluster(
             Files.isDirectory(launcher) ? launcher.resolve("bin/permacode") : launcher,

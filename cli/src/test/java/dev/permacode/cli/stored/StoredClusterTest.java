@@ -138,7 +138,7 @@ final class StoredClusterTest extends StoredClusterBench {
 
   /** A fold of such tiny slices writes dozens of files, so nearly any moment is inside one. */
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3-0.4.0", "4-0.5.0", "5"})
+  @ValueSource(strings = {"1", "2", "3", "3-0.4.0", "4-0.5.0", "5"})
   void itsFirstFoldsMayBeKilled(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {

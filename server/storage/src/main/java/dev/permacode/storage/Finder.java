@@ -167,10 +167,12 @@ public final class Finder {
    * short turns would cut up the passes through them.
    */
   private int keysInATurn(IndexParts index) {
+    if (index.level().isEmpty() || index.lacksASlice()) {
+      return Integer.MAX_VALUE;
+    }
+    long pagesOfAKey = 1 + index.young().stream().filter(run -> !run.staysInMemory()).count();
     int pages = HeldPages.pagesIn(holdings.cache().bytesForASearch());
-    return index.level().isEmpty() || index.lacksASlice()
-        ? Integer.MAX_VALUE
-        : Math.max(LEAST_IN_A_TURN, pages / (1 + index.young().size()));
+    return (int) Math.max(LEAST_IN_A_TURN, pages / pagesOfAKey);
   }
 
   /** From now on, {@link #find} gives way to other work at the disk. */

@@ -29,6 +29,24 @@ A *rig shard* is one of 256 after a year: 858 million UUIDs in 8,760 versions, m
 The node's disk was held to 7,000 reads and 70 MB a second. *Disk* is the seconds that the counts take at those rates. Every code was checked.
 All runs had four cores of a busy virtual machine, so counts repeat within a few percent and core-seconds do not. Cells are medians of two to five hours.
 
+### Against the targets
+
+These are from the last build, or the one before it. Cells with three figures are reads; GB; core-seconds.
+
+| | Target | Measured | Floor |
+|---|---|---|---|
+| The worst hour with 1,340 MiB | 130,000; 0.8; 4 | 101,000; **1.03**; **4.2** | 78,000; 0.32; 1.1 |
+| With 323 MiB | 180,000; 1.4; 5 | 136,000; 1.01; 4.5 | The same |
+| With 96 MiB and no filters, as a stand-in | 180,000; 1.4; 5 | 141,000; 1.30; 4.8 | The same |
+| A pinned encode in those two, reads a key | 2.3 | 1.9 | 1 |
+| Ready after a restart | 5 s | 3.2 to 4.5 s | |
+| An hour that comes at once, in seconds of the disk | 1.5 times the usual | **1.6 times** | |
+| A lost slice: loads wait | 10 s | 8 s, and **15 s** beside the whole test suite | |
+
+- **The bytes are over because the reads are under.** The cache reads across gaps until the disk's two limits are even. The target's counts would take 18.6 s of the disk, and these take 14.8.
+- **Core-seconds** ranged from 3.3 to 4.8 over 19 such hours, and fell as the JIT finished. In a profile, reads of the disk took 42%, the searches 26% and the JIT 7%. No method took over 3% but the copying of pages, with 13%.
+- **An hour at once** has no filters and no cached slices, and their building reads beside it: 152,000 reads, 1.65 GB and 14 core-seconds. Even the first hour after that work takes 9 core-seconds, as the code is compiled. A machine pays that once for all of its shards.
+
 ### What each change gained by itself
 
 **The level.** One build ran on the same strings before and after their fold. `-Dpermacode.sliceEntries=2147483647` kept the 22 runs from being folded.
@@ -57,8 +75,15 @@ Now each search takes only as many keys at a time as it can hold pages for.
 | 323 MiB | 141,000; 1.37; 4.9 | 136,000; 1.01; 4.4 | 35,400 → 24,100 |
 | 1,340 MiB | 102,000; 1.00; 3.8 | 108,000; 0.87; 3.6 | 5,000 → 4,900 |
 
-With 1,340 MiB the disk's time rose from 14.6 to 15.4 s, and varied from 14.7 to 15.8 between hours. A whole dense machine has room for about 280,000 pages in each search, so its turns are whole waves, or halves of them.
+With 1,340 MiB the disk's time rose from 14.6 to 15.4 s, since reads in different turns can't be joined. The first form allowed a page for every young run, though cached ones need none. Leaving those out took it from 15.5 to 14.8 s.
+A whole dense machine has room for about 280,000 pages in each search, so its turns are whole waves.
 Giving a search more heap would have mended only the benchmark. Shards with no level don't take turns: a key asks a dozen runs there, and short turns would cut the passes through them into small reads. That was reasoned, and not tried.
+
+**A lost slice, rebuilt alone.** With runs alone, the node that lost its oldest index file was ready after 413 s, and its start took 531 core-seconds and read 38 GB. With a level, one that lost a slice was ready after 19 s, and took 81 and read 13 GB.
+Both ran beside the whole test suite, and both counts include the filters and an hour. What gathering the slice's strings on several threads gained was not measured by itself. Their merge still has one thread.
+
+**Folds at once.** After an upgrade or a repair, a dense machine has 43 served shards to fold. One at a time, that would take 43 times 145 s, and an hour's load takes up to 56 s of the disk meanwhile.
+A node now folds on half of its cores, as far as its disk has room. On 12 cores that works out to 20 minutes in place of 104. It was not timed. The simulator reached it in 10 of 200 seeds.
 
 ### Other states of the shard
 
@@ -72,7 +97,9 @@ These were measured before the searches took turns, with 1,340 MiB unless it say
 | Beside a fold, with its reads, once | 107,000; 1.13; 5.7 | 16.1 s |
 | Right after that fold, with no filters yet, once | 148,000; 1.52; 6.6 | 21.7 s |
 
-The last is one shard of a machine's 43. That fold added 41 million strings. Less the hour, it read 5.9 GB, wrote 3.0 and took 52 core-seconds. Its floor is the new level's 2.6 GB.
+On a later build, an hour beside the rewriting of 20 pack files took 111,000 reads and 15.9 s, against 15.5 s. [Hours beside a repair](../docs/scaling.md#dense-machines) need several nodes.
+
+The table's last row is one shard of a machine's 43. That fold added 41 million strings. Less the hour, it read 5.9 GB, wrote 3.0 and took 52 core-seconds. Its floor is the new level's 2.6 GB.
 The shard's first fold read all 858 million strings, and took 145 s on one thread.
 
 Mixed ids ran at a tenth of the size, with a tenth of the cache and the disk, after the searches took turns. Their hour took 16.7 s of the disk, and 25.9 s with no filters, against 15.4 and 21.7 s for UUIDs.

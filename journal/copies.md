@@ -43,8 +43,9 @@ The command reads a page of versions' strings, holds them against the old digest
 
 Reading the code found a third: `erase` would have said that the bytes were gone while the copy had them on the same disks. It now waits for the copy too.
 
-A tester found two more. A purge's deadline passed unseen while the copy beside the original had not caught up, so the original now owes that purge until it has (`GrowthTest.aPurgeStaysDueWhileTheCopyHasItsBytes`).
-The other is open. A held leader writes nothing to the witness, so it learns of a promotion only at its idle check, up to 30 s later, and answers for "latest" meanwhile. The manual says so.
+A tester found more. Once the witness was lost too, nothing could promote a standby that had heard of an erasure, since `resume --nothing-lost` asked for `--erase-again` and did not take it. It does now.
+A purge's deadline passed unseen while the copy beside the original had not caught up, so the original now owes that purge until it has (`GrowthTest.aPurgeStaysDueWhileTheCopyHasItsBytes`).
+One is open. A held leader writes nothing to the witness, so it learns of a promotion only at its idle check, up to 30 s later, and answers for "latest" meanwhile. The manual says so.
 
 ## Against the targets
 

@@ -50,7 +50,7 @@ final class ResumeCommand extends ClientCommand {
   @Option(
       names = "--erase-again",
       description =
-          "With DICT: go on though a lost erasure has no list in the witness. You must then repeat it.")
+          "Go on though a lost erasure has no list in the witness. You must then repeat it.")
   boolean eraseAgain;
 
   @Option(
@@ -68,7 +68,7 @@ final class ResumeCommand extends ClientCommand {
   void checkUsage() {
     UsageException.check(
         nothingLost
-            ? name == null && after == null && !oldRule && !eraseAgain
+            ? name == null && after == null && !oldRule
             : name != null && (after != null || !oldRule),
         "Give DICT alone after an import or a restore. After lost history give DICT and --after CODE, or else only --nothing-lost.");
   }
@@ -108,7 +108,9 @@ final class ResumeCommand extends ClientCommand {
           report(dictionary, newest, List.of()),
           "%s takes loads, and new codes start above %d.".formatted(dictionary, newest.size()));
     } else {
-      Map<String, Version> resumed = cluster.firstAnswer(permacode::resumeWithNothingLost);
+      Map<String, Version> resumed =
+          cluster.firstAnswer(
+              eraseAgain ? permacode::resumeAllToEraseAgain : permacode::resumeWithNothingLost);
       List<String> held = stillHeld(permacode);
       List<Report> reports =
           resumed.entrySet().stream().map(it -> report(it.getKey(), it.getValue(), held)).toList();

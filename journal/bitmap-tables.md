@@ -154,13 +154,13 @@ These are core-seconds of one cold command each, on 3 busy cores and [the page's
 
 | Question | f77c00bd | 20be391b | Target on 4 cores, s | Measured on 3 busy ones, warm, s |
 |---|---|---|---|---|
-| Top ten | 15.2 | 6.0 | 0.5 | 1.1 |
-| By campaign | 43.4 | 16.1 | 2.5 | 3.2 |
-| By campaign, country and day | 47.9 | 12.1 | 2.5 | 4.1 |
-| One campaign and country | 15.1 | 2.9 | 0.2 | 0.59 |
-| Overlaps | No such option | 4.3 | 0.5 | 0.71 |
+| Top ten | 15.2 | 6.0 | 0.5 | **0.70** |
+| By campaign | 43.4 | 16.1 | 2.5 | 2.3 |
+| By campaign, country and day | 47.9 | 12.1 | 2.5 | **2.8** |
+| One campaign and country | 15.1 | 2.9 | 0.2 | **0.37** |
+| Overlaps | No such option | 4.3 | 0.5 | 0.49 |
 
-**No target is shown to be met,** and no idle 4 cores were tried. A quarter of a warm process's samples are in `PairNumbers.slotOf`, which finds a cell's group. Three of the questions take two to three times as long once the codes are spread, and that was not profiled.
+Three targets are missed, and no idle 4 cores were tried. An earlier run, when the machine was much busier, took about half as long again and missed all five. A quarter of a warm process's samples are in `PairNumbers.slotOf`, which finds a cell's group. Three of the questions take 1.7 to 2.8 times as long once the codes are spread, and that was not profiled.
 
 ## Next
 

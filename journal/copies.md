@@ -46,6 +46,7 @@ Reading the code found a third: `erase` would have said that the bytes were gone
 A tester found more. Once the witness was lost too, nothing could promote a standby that had heard of an erasure, since `resume --nothing-lost` asked for `--erase-again` and did not take it. It does now.
 A purge's deadline passed unseen while the copy beside the original had not caught up, so the original now owes that purge until it has (`GrowthTest.aPurgeStaysDueWhileTheCopyHasItsBytes`).
 One is open. A held leader writes nothing to the witness, so it learns of a promotion only at its idle check, up to 30 s later, and answers for "latest" meanwhile. The manual says so.
+Two more are open, with one cause: while its witness is missing, a held restore takes no word but `--nothing-lost` (`Resumptions.isWordOnALoss`). That is refused to a client that has seen later loads, and passes over a copy that is catching up.
 
 ## Against the targets
 

@@ -95,12 +95,16 @@ final class Fencing {
             || survey.forkedFromOwn().findAny().isPresent()
             || (survey.own().stage() != Gate.Stage.PASSED && !survey.absences().silent().isEmpty());
     if (fences ? grace.passed() : isStuck) {
+      // A voter's emptied node knows no cluster, but may be the only one that reaches the witness.
       List<Reply.Status> others =
-          survey.found().stream().filter(it -> it.id() != survey.own().id()).toList();
+          survey.answers().stream()
+              .filter(it -> it.cluster() == survey.cluster() || it.cluster() == 0)
+              .filter(it -> it.id() != survey.own().id())
+              .toList();
       if (own.fail() && !others.isEmpty()) {
-        Peer other = others.get(askedOthers++ % others.size()).peer();
         throughAnother.start(
             () -> {
+              Peer other = others.get(askedOthers++ % others.size()).peer();
               anotherHasTheRecord = look(registerAt(other), survey, gate, fences);
               return anotherHasTheRecord;
             });

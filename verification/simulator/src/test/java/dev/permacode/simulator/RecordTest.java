@@ -104,6 +104,16 @@ class RecordTest extends OperatedCluster {
   }
 
   @Test
+  void votersThatAreCutOffFromTheWitnessFenceThroughAnEmptiedNode() {
+    leader.stopWith(Drive.Image.EMPTY);
+    followers.forEach(witness::cutOff);
+    followers.forEach(Host::losePower);
+    cluster.hosts().forEach(Host::startIfDown);
+
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  @Test
   void aVoterGetsANewVolumeWhileAnotherRestarts() {
     followers.getFirst().stopWith(Drive.Image.EMPTY);
     leader.losePower();

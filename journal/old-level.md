@@ -41,11 +41,13 @@ These are from the last build, or the one before it. Cells with three figures ar
 | A pinned encode in those two, reads a key | 2.3 | 1.9 | 1 |
 | Ready after a restart | 5 s | 3.2 to 4.5 s | |
 | An hour that comes at once, in seconds of the disk | 1.5 times the usual | **1.6 times** | |
-| A lost slice: loads wait | 10 s | 8 s, and **15 s** beside the whole test suite | |
+| A lost slice: loads wait | 10 s | 8, 9.2 and 9.6 s; **12.6 and 15** on a busier host | |
 
 - **The bytes are over because the reads are under.** The cache reads across gaps until the disk's two limits are even. The target's counts would take 18.6 s of the disk, and these take 14.8.
 - **Core-seconds** ranged from 3.3 to 4.8 over 19 such hours, and fell as the JIT finished. In a profile, reads of the disk took 42%, the searches 26% and the JIT 7%. No method took over 3% but the copying of pages, with 13%.
 - **An hour at once** has no filters and no cached slices, and their building reads beside it: 152,000 reads, 1.65 GB and 14 core-seconds. Even the first hour after that work takes 9 core-seconds, as the code is compiled. A machine pays that once for all of its shards.
+  It took 24 s with only the disk capped, and 50 s when the node was also held to one shard's 0.28 cores.
+- **A lost slice** was timed at a start, with no cap, so it shared four cores with the JIT and the building of filters. The first hour ended 15 to 23 s after the start, where it took 7 s with nothing lost.
 
 ### What each change gained by itself
 
@@ -63,7 +65,7 @@ These are from the last build, or the one before it. Cells with three figures ar
 | Bytes a string, and the index's part | 18.6; 2.50 | 19.1; 2.94 | |
 
 The level costs 0.44 bytes a string. Those are the four further bits of each fingerprint, which take a new string's false matches from one in five to one in eighty.
-The heap was 20 to 38 MB in all runs with a level, and 33 MB for a tenth as many mixed ids.
+The heap was 16 to 38 MB in all runs with a level, and 33 MB for a tenth as many mixed ids.
 
 **Searches that take turns.** The second search looks at the pages that the first one read, and a search holds those in a 32nd of the cache's size, shared among the threads.
 With little cache that is fewer pages than a wave has keys, so the second search read the slices again. An hour of new strings alone showed it: with no filters it made 92,000 reads for 98,000 keys, where neighbouring pages should have halved that.
@@ -83,7 +85,7 @@ Giving a search more heap would have mended only the benchmark. Shards with no l
 Both ran beside the whole test suite, and both counts include the filters and an hour. What gathering the slice's strings on several threads gained was not measured by itself. Their merge still has one thread.
 
 **Folds at once.** After an upgrade or a repair, a dense machine has 43 served shards to fold. One at a time, that would take 43 times 145 s, and an hour's load takes up to 56 s of the disk meanwhile.
-A node now folds on half of its cores, as far as its disk has room. On 12 cores that works out to 20 minutes in place of 104. It was not timed. The simulator reached it in 10 of 200 seeds.
+A node now folds on half of its cores, as far as its disk has room. Two shards of 30 million strings took 6.8 s together and 13.6 s in turn, once each. On 12 cores it works out to 20 minutes in place of 104, which was not timed. The simulator reached it in 10 of 200 seeds.
 
 ### Other states of the shard
 

@@ -106,3 +106,14 @@ At 4,096 shards a quarter of the nodes' samples walked every slab after each com
 
 - A fixed limit of once a second would have slowed the clean-up of small dictionaries for no gain. `Thrift` lets each of the first two rest a hundred times as long as it took, up to a second. They fell to 3.2% and 3.5%.
 - A chain that grows by a link now keeps what was known of its other links.
+
+## What is missed
+
+The figures are in [the manual](../docs/streams.md#speed).
+
+| Goal | Measured | What is known of the cause |
+|---|---|---|
+| A p99 of 0.9 s with a witness of 200 ms | 1.16 s | The only MinIO at hand takes two requests a commit. With 200 ms for both, a busy host gave 0.92 s. In the simulator, with one request, no call takes 0.9 s. After a slow load the joiner also lingers for a quarter of its time, which only callers in a loop gain by. A cap on that was not tried. |
+| 0.8 cores | 1.3 | A profile from a stream's second minute is flat. The compiler has 20%, the collector 12%, the network about 13%, the lookups before each load 7%, searches 7%, merges 6%, and staging 6%. No run was long enough for the compiler to finish. |
+| A lone load in 15 ms, or 8 for one row | 31 ms; 15 | It still has 7 syncs in a row, by a reading of the code: the opening, two for the staged file, the commit, two for the witness, and its note. A load of 1,000 rows writes a slab for most of 256 shards, and every version moves every chain on. None of that was changed. |
+| A third of the Java client's single lookups through a gateway | A seventh, from a fourteenth | Each call still asks the catalog once, with others that wait. It was not profiled. |

@@ -38,6 +38,18 @@ f7c514d6 is the first build, whose nodes cost what f77c00bd's do. At 90d0f299 th
 | The first hour after a restart, times the usual | 1.7, 1.7, 2.6 | 1.5, 1.8, 1.4 |
 | Its core-seconds, on a node | 2.9, 2.6, 3.0 | 1.0, 1.1, 1.0 |
 
+116a7fae has the longer gathering of pieces and the longer rehearsal. Its three runs were on another machine of that kind, and not in turns with these.
+
+| | 116a7fae |
+|---|---|
+| The median hour, s | 0.67, 0.53, 0.52 |
+| A node's mean core-seconds; in the median hour | 0.51, 0.44, 0.47; 0.50, 0.42, 0.44 |
+| A node that runs an eighth of the time, times the usual | 1.1, 1.2, 1.3 |
+| The first hour after a restart, times the usual | 1.4, 2.1, 1.7 |
+| Its core-seconds, on a node; of which compiling | 1.1, 1.2, 1.0; 0.40, 0.38, 0.37 |
+
+So the rig misses two of its goals, each in two runs of three, and no real fleet has been borrowed. The first hour got no cheaper, and over a third of it is still compiling. One such hour had a strike.
+
 ## Early moves
 
 In a load of several parts, the leader asks each node for its pace every 25 ms (`Lookout`). A node that is silent or far behind for 100 ms, or for as long as the move would take, gets a strike if its stand-ins have everything in memory (`EarlyMoves`).

@@ -313,3 +313,59 @@ Had the second been dropped as `b`, the old check would have passed too. The see
 
 A second reader (a model) found no broken promise, but saw that the seed contradicted a row of docs/history.md, by which the new `b` should have stopped. `Standing.isNameLost` lets the drop free the name. The manual now says so, which was that reader's condition for approval; the product is unchanged.
 The reader also noted that any higher load moves the codes to their new owner, where only a resume that retired them should. So the check was narrowed: a dictionary now takes over only those of the name's codes that its own history has retired.
+
+## A second reading of the fence
+
+Judged by a model that wrote none of it, at 85194848 and 3a76d02e. All was read, and nothing was run, so each schedule below is reasoned and not reproduced.
+No schedule was found that gives a code twice, or lets an old or empty disk vote, while the witness is sound.
+
+### The acts of rule 3
+
+| Act | Verdict |
+|---|---|
+| Sweeping closed attempts, releasing shards, making room, clearing drops, discarding lost versions, taking a moved identity | Each waits for the witness. `Room`'s wait has no planted bug. |
+| Deleting unreadable files | It has no test of the placement, and needs none: every shard that was ever there counts as departed until it is released. |
+| Telling of a commit, an abort, a new id, a drain or a drop; a backup's records; leaving a joint roster | Each waits. |
+| Confirming a create, alter or rename | Each waits for the dictionary's record, which shows the change. |
+| Confirming a restore, or a new import plan for a held dictionary | **These don't wait,** since the dictionary's record doesn't show them. A fence can make a confirmed restore unfinished again. |
+| Confirming `upgrade` | It doesn't wait. That is harmless while there is no level above 6. |
+| Purging by a deadline, and leases | They rest on the list, which is in the witness first. |
+| The joiner's answers | It is an ordinary writer, so the leader's waits cover it. |
+| Merges and folds of an unwitnessed version | A node that has seen the version stops loads if it is lost. The folds' own code was not read. |
+| Remembered checks, early moves, audit lines | Not read beyond a search for deletions, which found none. |
+
+### The code against the design
+
+| Point | Verdict |
+|---|---|
+| The fence, raising it through another voter, both stores' swaps, `Renumber` | No fault seen. |
+| `holds_position` | Not in the code while a dictionary is open. After most voters are restored, codes rest on the record's heads alone, as in 0.6.0. |
+| `copy_first` | Not in the code. A log whose snapshot is past the fork is emptied, which can call for an operator. Its file is kept. |
+| One voter and the witness go back by a snapshot, the other holder is silent, and the third is behind | The cluster used to wait, and now goes on. No fence can avoid that. The promises name it only for most voters. |
+| The roll call ends with a third of the nodes | After a second election in a cold start, it may end before the nodes that remember have started. |
+| A lone survivor | It no longer serves a confirmed version whose note it lacks. |
+| An emptied node | It can't rejoin under a leader that has never reached the witness. |
+
+### Tests and checks
+
+| Change | Verdict |
+|---|---|
+| `OneLog` excuses a lost unwitnessed command, in the simulator and in `LogCluster` | **Too wide.** Any earlier harm and any earlier fence excuse it for the rest of the run. It should need a voter's loss after that command, and a fence after that. |
+| `Barrier` waits for the leader's first write | **Too wide.** The product answers some requests on a barrier alone. |
+| `whatOnlyTheMovedLogStillHoldsIsKept` has no snapshots | **Less strict.** The old workload should stay beside it. |
+| `LogStorm` commits once before its faults | Slightly less strict: no fault comes before the first write. |
+| A move beside a lost disk ends a run with a `resume` | The design's price. The later drills of that seed are skipped. |
+| `ActsOnlyOnceWitnessed` | New. It goes by the catalog when a record is sent, so it would miss a position that is too early. |
+| `silent-voters`, and the fault trials without their operator | Stricter. |
+| `RivalsTest` | The tests of flags went with the flags, and races replace them. Nothing replaces the test of a drop beside its earlier entry. |
+| The other stories, plants and unit tests that named `give-up` or entries | As strict, or their subject is gone. |
+
+### Joined calls (f6b26600)
+
+| Change | Verdict |
+|---|---|
+| `LoadRules.mayBeIn` | Right. A repeated call may be answered from a later version. Refused and partial calls are still caught, and the test of time is new. |
+| `JoinedCalls` excuses refused calls after a duplicated request | **Too wide.** It excuses all of that caller's calls, and not only those in the request. |
+| `StreamDrill` | It lets a call that failed for certain be wholly committed, unless that had invalid ids. |
+
+[The design's page](../fence.md#what-the-second-reading-found) says what was mended.

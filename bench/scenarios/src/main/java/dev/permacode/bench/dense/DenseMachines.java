@@ -34,9 +34,6 @@ public final class DenseMachines implements Callable<Integer> {
   private static final double READS_A_SECOND = 300e3;
   private static final double BYTES_A_SECOND = 3e9;
 
-  /** A lost node's shards can then go to two others in equal parts. */
-  private static final int SHARDS_PER_NODE = 2;
-
   /** A shard then has eight slices, which are small beside the cache. */
   private static final int FULL_SLICES_PER_SHARD = 6;
 
@@ -75,6 +72,9 @@ public final class DenseMachines implements Callable<Integer> {
   @Option(names = "--nodes", description = "How many of the machines are played. Default: 3.")
   private int nodes = Nodes.ZONES;
 
+  @Option(names = "--shards", description = "That each node serves: an even number. Default: 2.")
+  private int shardsPerNode = 2;
+
   @Option(names = "--shrink", description = "A node is one part in so many. Default: 1000.")
   private int shrink = 1000;
 
@@ -99,7 +99,7 @@ public final class DenseMachines implements Callable<Integer> {
     Report report =
         new Report(spec.commandLine().getOut(), spec.commandLine().getErr(), options.json);
     int each = played(NEW * HOURS_A_YEAR * years / options.versions);
-    Past past = new Past(options.workload, nodes, SHARDS_PER_NODE * nodes, options.versions, each);
+    Past past = new Past(options.workload, nodes, shardsPerNode * nodes, options.versions, each);
     List<String> summary = new ArrayList<>();
     try (Rig rig = new Rig(options, past, !uncapped)) {
       long sliceEntries = past.size() / past.shards() / FULL_SLICES_PER_SHARD;

@@ -174,9 +174,8 @@ final class Rig implements Closeable {
   Figures stored() throws IOException {
     double index = (double) indexFiles().stream().mapToLong(it -> it.toFile().length()).sum();
     double all = (double) FileUtils.sizeOfDirectory(nodes.dataOf(0).toFile());
-    return new Figures()
-        .with("bytes_a_string", all / (double) kept.past.size())
-        .with("of_which_index", index / (double) kept.past.size());
+    double held = (double) kept.past.size() * kept.past.replicas() / kept.past.nodes();
+    return new Figures().with("bytes_a_string", all / held).with("of_which_index", index / held);
   }
 
   private void stopNodes() {

@@ -121,6 +121,7 @@ A page describes the product as it was when the page was written, so its names a
 - [The first load](first-load.md)
 - [Export, decode, text and small files](other-inputs.md)
 - [What is left of the aged hours](aged-hours.md)
+- [A year on six machines](dense-machines.md)
 - [The hour's fixed cost on many machines, and small loads](hour-at-scale.md)
 - [The hour on many warm workers](many-workers.md)
 - [Where the hour's time goes](where-the-time-goes.md)

@@ -21,7 +21,7 @@ bits a string, so that about 3% of absent keys pass any. If that is still too mu
 
 **R4.** Both searches ask the same filter, so it is guarded as a run is. Each 512 bytes have a checksum, which also covers the filter's size and the run's salt. A block that fails it lets every key pass.
 While it is built, each entry must pass the copy in the cache, and those that pass must make the run's sum. `OutgrownCacheTest` flips bits in the cache, in the size, and before the checksum.
-The storms' dictionaries are too small to have filters, so in the simulator `CachedPairsTest` stands in, with one plant.
+The storms' dictionaries are too small to need filters, so some seeds keep one in place of every run (`FoldPolicy.onlyFilters`), and `CachedPairsTest` has one plant.
 
 ## Its gain
 
@@ -48,9 +48,18 @@ Building the filters then costs 41 ns a string, in cold code. That is 36 s of on
 - **Filters would also help where the index fits,** by making room for strings. With a third of the 3 GB for those, a year's steady hour took the disk 6.1 to 6.4 s, against 5.6 to 5.9.
   100 MB saves about 0.26 s as index and 0.2 to 0.3 as strings, so the split is near its best.
 
+## On dense nodes
+
+Two things changed later, for nodes with [old levels](old-level.md).
+
+**Sizes go by a price.** A key asks only one slice, so the rule of bits by a run's share no longer fitted. Now a byte of cache has a price in reads, and each run takes the cheapest of being whole, having a filter, or having nothing.
+The aged hours don't notice. On one dictionary, a steady hour made 17,850 and 18,150 reads, and with the old rule put back 17,450 and 17,950. Its gain on slices was not measured alone.
+
+**Filters are built after `/ready`,** on half of the cores, and an index file's last check stands until then. A scaled-down dense node was ready after 5 to 10 s, where f77c00bd took 52.
+A full-size shard's filters take about 40 core-seconds, against a goal of 25, which is five minutes for a machine's 43 shards. Half of that is setting each entry's bits, and testing them again.
+Unrolling those loops, or going through a block's entries once for each bit, gained nothing that showed on a busy host: 11 to 15 ns an entry each way.
+
 ## Left
 
-- Filters are built on one thread, which waits for each read. Two would about halve the wait for ready.
-- A stand-in has no filters, and scans its shards' indexes each hour.
-- After a merge of runs, the new one is read once more for its filter. Until then its keys go to the disk.
-- With under about a bit of cache for each string there are no filters, and the index is scanned.
+- A stand-in has no filters, so each new string costs it a read, or it scans its shards' young runs.
+- After a merge of runs or a fold, the new ones are read once more for their filters. Until then their keys go to the disk.

@@ -1,7 +1,7 @@
 # Reads that fill a quick disk
 
 A dense node has 12 cores and a disk that ends 300,000 reads and 3 GB a second. The cache was tuned on volumes of 3,000 reads, and two of its constants held such a disk back.
-**No real disk of that speed was measured.** The disk's seconds below are modelled. The processor's time is measured, on three cores that other work shared.
+**No real disk of that speed was measured.** Each section says what its disk was. The processor's time is measured, on three or four cores that other work shared.
 
 ## The price of a read
 
@@ -21,7 +21,7 @@ The floor is now 16 µs divided by half of the cores. The other half is left to 
 
 The floor never binds under 62,500 reads a second, so slow disks can't change. The price of the gain is more reads, each of which takes the processor 14 µs or so: 1.4 core-seconds more in the first row, less the copying of 7 GB.
 
-I feared that the first guess of 43 KiB would confirm itself, since reads are as long as the figure makes them. It doesn't: the samples vary, the shortest sets the next figure, and it falls to 9 KiB within the run.
+I feared that the first guess of 43 KiB would confirm itself, since reads are as long as the figure makes them. In this model it doesn't: the samples vary, the shortest sets the next figure, and it falls to 9 KiB within the run. On real nodes [it did](#measuring-the-disk).
 
 ## The queue's depth
 
@@ -49,6 +49,78 @@ Twelve threads ran 96,000 operations that only sleep. The figures are core-µs a
 
 So the deeper queue alone would have cost 10 µs more a read. With both changes, a read at 128 costs about what one at 32 did. The runs at 128 slept four times as long, to keep the rate.
 
+## Reads in groups
+
+A thread for each read, and three visits to one lock, were still most of a read's cost. Now one thread gives the kernel up to 16 reads by `io_submit`, and waits for them all. io_uring would do the same, but Docker's default profile forbids it.
+
+`ReadBenchmark` reads scattered pages of a 3 GB file through the cache, on a real virtual disk and four busy cores. Figures are the ranges of its five warm rounds.
+
+| | Reads a second | Core-µs a read |
+|---|---|---|
+| A thread for each | 90,000 to 108,000 | 22.6 to 24.1 |
+| **In groups** | 103,000 to 114,000; in another run, 115,000 to 124,000 | **11.6 to 12.5** |
+| The floor: `fio`, with four jobs of 32 reads in batches of 16 | 117,000 | 10.1 |
+
+That disk ends no more than about 120,000. So the cache was also run on a modelled one, which sleeps for 300,000 reads a second and 100 µs of latency, with twelve searches and the full-size table of a 60 GB cache. It leaves out the kernel's time.
+
+| | Reads a second | Core-µs a read |
+|---|---|---|
+| A thread for each | 113,000 to 125,000 | 24 to 26 |
+| **In groups** | **271,000 to 274,000** | 4.5 to 4.7 |
+| In groups, with ten times as quick a disk and an empty cache | 559,000 to 581,000 | 2.9 to 3.8 |
+
+So the locks hold, at least on four cores. That table takes 511 MB of heap, and a pass that plans what to keep takes 0.6 s.
+
+A review of the first version found two faults, and `ReadsTogetherTest` now has both.
+
+- The JDK hides its descriptors, so a file is opened a second time, by name. Another file may have taken that name. The two must now be the same inode.
+- Only `io_setup` was tried beforehand. A container that forbade only `io_getevents` would have had reads that never end. All three calls are now tried, and the test forbids each by a real seccomp filter.
+
+A read that fails or comes short in a group is done again alone, which gives the usual error.
+
+## Measuring the disk
+
+`DiskRates` learns the price from loads' own reads. On a dense node those are all about as long as its last guess made them, so it stayed near the first guess of 43 KiB. `DiskTrial` measures the price, with batches of the shortest and the longest reads.
+These are five hours of one full-size shard each, with its disk capped at 7,000 reads and 70 MB a second.
+
+| | Seconds | Reads | GB |
+|---|---|---|---|
+| Learned from loads | 39.8, 33.9, 25.5, 29.3, 38.4 | 68,000 to 81,000 | 1.8 to 2.6 |
+| **Measured** | 16.1, 14.9, 15.9, 14.8, 14.7 | 102,000 to 103,000 | 1.0 |
+
+Only nodes with an old level do it, since their loads wait mostly for the disk. It takes about 10 s of reads, after a start and daily. The outcome is saved, so that an hour just after a restart has it.
+
+## Limits that share the disk's time
+
+`ReadPlan` took a disk's time to be that of its reads or of its bytes, whichever is longer. That is true of cloud volumes and of the kernel's caps, so no benchmark could show it wrong.
+But the one real disk at hand charged about 6 µs for a read and 0.5 for each KiB, added together. There, reading across long gaps buys few reads with many bytes.
+
+| Rule | A shard's hour, modelled: separate limits | Shared limits |
+|---|---|---|
+| Close gaps until the two limits are even | **13.2 s** | 20.9 s |
+| Close gaps of up to two pages | 15.1 | 17.9 |
+| Close gaps of one page | 16.1 | **17.7** |
+
+The model has fewer reads than the real hour, which takes 14.7 s in the first cell. So shared limits would take about 23 s by the old rule, and 20 by the best.
+
+No one rule is best for both, so the trial now also times reads that meet both limits at once. How far they are slowed gives the longest gap that pays, and on separate limits there is none.
+On the real disk, with the pages of a shard's hour, eight rounds of each rule in turns gave this:
+
+| | Reads | MiB | Seconds: median (worst) | Core-seconds: median |
+|---|---|---|---|---|
+| Until the limits are even | 105,000 | 2,015 | 2.54 (2.80) | 2.99 |
+| **Gaps of up to three pages** | 146,000 | 991 | **2.18** (2.71) | **2.51** |
+
+That run set the gap from the measured price, as for limits that share all of the time. `DiskTrialTest` checks that the trial tells the two kinds apart, on modelled disks.
+
+## Background work's share
+
+Background work gets one turn after 128 of a load's reads, and a turn was 256 KiB. Where a read is worth 10 KB, that is a sixth of the disk. A turn is now six reads' worth, so the share is a twentieth on any disk, which `DiskQueueTest` checks.
+
+I expected that to shorten [the scaled-down hours](dense-machines.md) beside background work, and it hardly did: 18.0 s before and after beside a merge, and 33.4 against 32.8 beside a repair.
+There, background reads get in whenever a node's few searches have none waiting. It stays, since a full-size node has twelve searches, and its queue is seldom empty.
+
 ## Left
 
-A thread for each read, and three visits to one lock, are still most of that. At 300,000 reads a second the lock has 3 µs for each. Whether it holds on 12 cores is not known. Submitting reads in batches (io_uring) would remove both.
+- A read's bytes are copied to the heap with their gaps, and then to the cache. Copying is 12% of a shard's hour, and leaving out the gaps might save a third of that.
+- A node with no old level doesn't measure its disk, and takes its limits to be separate.

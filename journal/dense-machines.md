@@ -24,14 +24,18 @@ Small nodes err on the slow side in that each version's tables weigh more, and a
 
 | | Seconds | With a zone lost |
 |---|---|---|
-| A year on six, f77c00bd, at 1/2,000 | 98.6, 67.0 and 95.9 | OLDZ |
-| A year on six, 86ca4f99 | Y1W | Y1Z |
+| A year on six, f77c00bd, at 1/2,000 | 98.6, 67.0 and 95.9 | The load failed, since the nodes did not answer in time |
+| A year on six, 86ca4f99 | 17.2 (17.2) | 28.5 (28.7) |
+| The same with `--workload mixed-even`, at 1/2,000 | 18.2 (18.5) | 30.2 (30.3) |
 | Five years on eighteen, 4309e298 | 6.7 (7.0) | 12.4 (12.7) |
-| Five years on eighteen, 86ca4f99 | Y5W | Y5Z |
+| Five years on eighteen, 86ca4f99 | 7.0 (7.1) | 12.1 (12.4) |
+
+Since [a level's searches take turns](old-level.md#what-each-change-gained-by-itself), the healthy hour at 1/1,000 is 1.3 s longer, and the lost zone's 1.5 s shorter. A search there has room for very few pages, so its turns are short.
+The full-size shard's hour did not change.
 
 ## The bottleneck
 
-It is the disk, at both of its limits. In every run the wall time is within a second or so of what the counts take at the capped rates. The floor is one read for each returning string: 11.1 s on six machines.
+It is the disk, at both of its limits. In every hour but a first, the wall time is within two seconds of what the counts take at the capped rates. The floor is one read for each returning string: 11.1 s on six machines.
 That needs the whole index in the cache, at 2.9 bytes a string, and the six have 1.6.
 
 The processor comes next. The full-size shard's hour took 4.1 to 5.0 core-seconds, which is all that 0.28 cores have in 15 s. A profile gave 39% to the reads' threads and 23% to the search.
@@ -69,4 +73,4 @@ So the first two rows are each build's first hours on a dictionary of its own. T
 
 - A real disk of that speed, twelve cores, or a network between the machines.
 - Writes under a cap. A machine writes about 0.3 GB in an hour's load.
-- Mixed ids on whole machines. [One shard](old-level.md#other-states-of-the-shard) has them.
+- Five years of mixed ids, and the aged hours at 45 days and at two years.

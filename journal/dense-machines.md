@@ -31,7 +31,7 @@ Small nodes err on the slow side in that each version's tables weigh more, and a
 | Five years on eighteen, 86ca4f99 | 7.0 (7.1) | 12.1 (12.4) |
 
 Since [a level's searches take turns](old-level.md#what-each-change-gained-by-itself), the healthy hour at 1/1,000 is 1.3 s longer, and the lost zone's 1.5 s shorter. A search there has room for very few pages, so its turns are short.
-The full-size shard's hour did not change.
+The full-size shard's hour moved by under a second, and a later change took that back. The small nodes were not run again after it.
 
 ## The bottleneck
 

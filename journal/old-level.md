@@ -99,7 +99,7 @@ These were measured before the searches took turns, with 1,340 MiB unless it say
 | Beside a fold, with its reads, once | 107,000; 1.13; 5.7 | 16.1 s |
 | Right after that fold, with no filters yet, once | 148,000; 1.52; 6.6 | 21.7 s |
 
-On a later build, an hour beside the rewriting of 20 pack files took 111,000 reads and 15.9 s, against 15.5 s. [Hours beside a repair](../docs/scaling.md#dense-machines) need several nodes.
+On a later build, an hour beside the rewriting of 20 pack files took 111,000 reads and 15.9 s, against 15.5 s. A rig shard has one replica, so it has no hour beside a repair.
 
 The table's last row is one shard of a machine's 43. That fold added 41 million strings. Less the hour, it read 5.9 GB, wrote 3.0 and took 52 core-seconds. Its floor is the new level's 2.6 GB.
 The shard's first fold read all 858 million strings, and took 145 s on one thread.

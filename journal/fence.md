@@ -270,4 +270,14 @@ The tester also starved an eviction: a cluster 200 ms from the witness never won
 A dropped copy now needs no eviction, and a `resume` first tries to rewrite each rival's record, and is refused if it can't within 2 s. A rival that gets busy just after that try still holds up every load, until it pauses.
 The cure would be a flag that makes the rival evict itself, which was not built.
 
+### What was run
+
+| Check | Result |
+|---|---|
+| 3,368 seeds on the first build with the fence | 1,184 had a fence, 294 one after a restore amid an operator's commands, and 36 lost an unwitnessed entry. 76 ended early in a `resume`, since a moved voter left no majority. None gave a code twice. Eleven failed: nine were faults of the checks, and two a stall, in which only an emptied voter could reach the witness and nobody asked it to fence. |
+| `TakeoverStormTest`, 100 seeds | 378 takeovers, and no code with two values |
+| Real clusters of five earlier releases, killed at each of three first starts | Every code was kept, and a fence then worked. |
+
+The large searches of `fence.pml` were not repeated after `holds_heads` and `cuts_only` replaced their first forms.
+
 `Room.areVerified`, the wait of a full disk, has no planted bug. `ActsOnlyOnceWitnessed` takes the catalog as it is when a record is sent, so it can't see a position that is too early.

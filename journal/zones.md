@@ -47,3 +47,28 @@ Each change's own gain, in `ZonesTest`, where the usual median is 76 ms of simul
 
 After that hour the rack is rebuilt only if the other disks would then be at most 80% full. A new leader has never heard the absent nodes' sizes, so it scales the bytes of the running nodes by the strings that each holds.
 Once it has begun it doesn't look again, since copies under way would otherwise call themselves off. A shard that loses its majority meanwhile is rescued after 10 s, as before. A change of leader starts the hour again.
+
+## Measured on real nodes
+
+Each node had a network namespace, with 2 ms between zones, default timers, and real loss and delay of packets. Two writers made loads of 60 rows through a gateway, beside two readers, and every answer was checked against the final export.
+There were no large loads. Everything shared four cores of a very busy machine, and each figure is one run. That rig is not in this repository. The fault check's trials `zones-of-one` and `zones-of-two` tell most of its stories, and time nothing.
+
+| Failure | 0.6.0 | Three nodes | Six nodes, five voters | Target |
+|---|---|---|---|---|
+| A zone is down and another voter restarts: from its being up to a load | Until `give-up` | 3.5, 3.9 s | 3.0 s; 0.5 if a majority ran on | 5 |
+| One voter gets a new volume while another restarts | Until `give-up` | 3.0 s | | 5 |
+| The leader's zone can't reach the witness: the longest gap | 26 s, or for good | 6.4 s | 6.7 s | 10 |
+| One link is cut: the median, against the calm before it | Up to 20 times | 0.8 to 1.4 times in five placements, after a gap of 1.1 to 2.8 s | 1.0 times, after 2.2 s | 1.5 |
+| Another zone loses a fifth of its packets | 6 times | 1.3 times the calm after it | 1.05 | 1.5 |
+| Another zone is 60 ms away | 2.3 times | 1.05 | 1.1 | 1.5 |
+| A witness of 200 ms: a small load; "latest" | 1.3 s; 0.74 | **0.77 s**; 0.018, as in calm | | 0.35; as with none |
+| All stop, and start 2 s later at new addresses: the longest gap | 9 to 19 s | **11.7, 11.9 s**, of which 4.3 and 5.0 came after all were up | | 5 |
+
+Two rows are missed:
+
+- **The slow witness** was MinIO 2025-01-20, where a commit takes a write and then a read of the label. The two writers also wait for each other's round, so a load took nearly four requests. In the simulator, one writer on a store that honours `If-Match` takes under 0.35 s.
+- **The restart of all** spent about 7 s in stopping, pausing and starting three JVMs on busy cores. The rest was not traced.
+
+A replaced machine was not timed again: [catching-up.md](catching-up.md) has the last figures. It reads evenly from every node that shares its shards, but the ring makes those only four, on purpose.
+
+The two trials had 139 faults, 6,899 confirmed loads and 44,317 reads, and no violation.

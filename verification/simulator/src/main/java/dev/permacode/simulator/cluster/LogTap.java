@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +54,8 @@ public final class LogTap {
 
   private Witnessed witnessed =
       new Witnessed(0, new Topology(0, 0, List.of(), List.of(), 0), 0, Set.of());
+  private long witnessedIndex;
+  private final Map<SimProcess, Consensus> logs = new LinkedHashMap<>();
   private boolean hasLostEntries;
 
   /** The catalog as it was when the witness's record was sent, after that many commands. */
@@ -107,17 +110,34 @@ public final class LogTap {
   }
 
   Runnable onceWitnessed(WitnessRecord record) {
-    Catalog catalog = truth.catalog();
-    Witnessed now =
-        new Witnessed(
-            history.size(),
-            catalog.topology(),
-            catalog.lastAttempt(),
-            catalog.attempts().stream().map(Attempt::id).collect(Collectors.toSet()));
+    Witnessed sent = now();
     boolean isALeaders =
         record.claim().isEmpty()
             && record.at().filter(at -> at.term() == record.term()).isPresent();
-    return () -> witnessed = isALeaders && now.commands >= witnessed.commands ? now : witnessed;
+    return () -> {
+      if (isALeaders && sent.commands >= witnessed.commands) {
+        witnessed = sent;
+        witnessedIndex = record.at().orElseThrow().index();
+      }
+    };
+  }
+
+  /** A record's position may cover entries that were committed, and are applied only now. */
+  private void noteIfWitnessedAlready() {
+    logs.keySet().removeIf(process -> !process.isAlive());
+    if (!logs.isEmpty()
+        && logs.values().stream().allMatch(it -> it.committed().index() <= witnessedIndex)) {
+      witnessed = now();
+    }
+  }
+
+  private Witnessed now() {
+    Catalog catalog = truth.catalog();
+    return new Witnessed(
+        history.size(),
+        catalog.topology(),
+        catalog.lastAttempt(),
+        catalog.attempts().stream().map(Attempt::id).collect(Collectors.toSet()));
   }
 
   private void note(int place, byte[] step, Runnable tellTruth) {
@@ -132,6 +152,7 @@ public final class LogTap {
         throw new Violation("OneLog", "two nodes applied different commands in place " + place);
       }
       tellTruth.run();
+      noteIfWitnessedAlready();
     } catch (Violation found) {
       world.fail(found);
     }
@@ -198,6 +219,7 @@ public final class LogTap {
    * Tells of each command on its way in. Its caller may stall there, perhaps until a later term.
    */
   Consensus watch(Consensus consensus, SimProcess process, Network network) {
+    logs.put(process, consensus);
     InvocationHandler handler =
         (_, method, arguments) -> {
           if (method.getName().equals("submit")) {

@@ -1,7 +1,6 @@
 # Making one Iceberg table match another
 
-`pipeline/iceberg` is a library that no command uses yet. It opens catalogs, and has the one rule that `load`, `encode`, `decode` and `bitmap`
-will all follow for tables. This page has the design, what was run, and [what is left for a command to do](#wiring-a-command).
+`load`, `encode`, `decode`, `bitmap` and `export` follow one rule for tables, which is in `pipeline/iceberg`. This page has its design, what a tester found, what was run, and where the time goes. [The manual](../docs/iceberg.md) has the limits that users meet.
 
 ## The problem
 
@@ -82,7 +81,32 @@ What the library's source (1.12.0) and the tests showed:
 | `Location` drops empty names in a key, so `s3://b/a//c` would be written where no other engine looks. | Such a path is refused. |
 | The model renames the column of times, which the target takes only later. | A bound has a field id, and no name. |
 
-No Hadoop jar is on the class path, even in the tests. pyiceberg's variables were checked against its source, and not against a running pyiceberg.
+Hadoop's jars are there only for Iceberg's generic reader, which fails without them. The jars for tables have a folder of their own, which is on the class path only of workers and of commands that name a table.
+
+## What a tester found
+
+The model had passed some 57,000 events, and Spark had read twelve awkward tables rightly. A tester with real processes then found ten faults in its first half hour, and none was in a race. Each was a way for a table's
+meaning to change that no key named, or a state that the model never made. The model was strong on the order of events, and weak on their kinds.
+
+| Found | Remedy | Not chosen |
+|---|---|---|
+| After `alter` changed the nulls, `load` said "up to date". A count was 2, and 4 from a new target. | The rule's kind and nulls end each key. A step checks that its version had that rule. | The recipe: an `alter` is the usual answer to a refused load, and must not end the table. |
+| `bitmap` kept files that were merged under another `--as`. | That ends each key too. | The recipe, for the same reason: bitmaps may be the only copy. |
+| On a restore that is not resumed, a table of values kept an erased one. Such a copy hides strings by the witness's lists, with no version. | It is refused. The leader now tells the last erasure, or that it can't. | Making the table again in every round. |
+| The source dropped a partition field and then its column, between two runs. The old default spec then blocked the new schema for good. | A spec with no fields stands in for one commit. | |
+| `REPLACE TABLE` keeps the UUID and the field ids, but not the types. The target took the new type, and nobody could read its older files. | A schema that can't read the last one's files is refused. | |
+| A rollback to the parent of a large run showed half of it, and `count` took that as whole. | A snapshot that was only staged counts as another program's change. | Publishing with the old `main` as the parent. The staged files would then have been added by snapshots that are not ancestors, which an expiry may take for rolled back. |
+| Format version 1 numbers no commits, so a file that was written again at the same path and size had its old key. | Such a file's key has the snapshot that added it. That costs a second reading of the manifests. | Each file's time in the store, which is a request for each. |
+| `--rebuild` with `--since` left others' rows in older partitions, and ended the refusal. | It is refused while such rows lie outside the bound. | |
+| A rewrite of the manifests and an expiry took away the time of the last update, so a run after an outage left a gap. | The time is a property too. | |
+| A password inside a malformed address was printed. | Such addresses are refused without being quoted. | More patterns in the filter. |
+
+The search for the last erasure had listed every version of the dictionary, in each round of `--follow`. That was found by reading, and went with the third remedy.
+
+## Spark
+
+The connector takes a table's mark only for the files that a scan has planned, each by the stamp in its name. Asking whether the current snapshot is ours would have been simpler, but the table can move between
+the question and the scan, and time travel reads another snapshot. A write's columns get their marks just before Spark plans its scans, so a copy of the codes lost the mark at first. Such a query's scans are now planned early.
 
 ## What was run
 
@@ -96,29 +120,22 @@ After every commit to `main`, each row is checked against the source that the ru
 - **20 planted bugs** are all caught, each within the first 28 seeds. One, that compacted files are trusted, outlasted a search of several minutes until the model got an event that compacts a whole target and then loses history.
 - **The other tests** use SQLite, PostgreSQL 15, and MinIO with keys that the REST server vends. Three runs also race on threads of their own, with SQLite and files on disk.
 
-The model's files are Avro, its bitmaps are rows, and its dictionary is a list with real marks. **Not run:** a real cluster, Parquet files, Spark, Trino or pyiceberg as readers, several columns at once, large tables,
-OAuth beyond a refused request, and any hosted catalog. The catalogs that forbid things are our own server, told to.
+The model's files are Avro, its bitmaps are rows, and its dictionary is a list with real marks. [Real engines](../verification/tables/README.md) cover the rest.
+
+ENGINES
+
+**Not run:** any hosted catalog, and OAuth beyond the reference server's exchange of a credential for a token. The catalogs that forbid things are our own server, told to.
+
+## Where the time goes
+
+TIME
 
 ## Limits
 
 - Others' compaction of a target is undone, within the bound. After lost history, compacted files outside the bound are refused even if their codes are old.
-- What others write into a target outside the bound is left there, under our mark.
 - A row whose time is null is outside every bound. Bounds are numbers, dates and timestamps, and not text.
 - The guard on bitmaps sees only whole partitions. Retention that takes part of one is copied.
 - A change of schema is committed before the rows, so it stays if the run is then refused. So does a branch that was opened.
 - A catalog that forbids something with 409 or 500 is taken to be busy. The run gives up with its words, and leaves a table that it created empty.
 - A run that is refused by the catalog looks at its own table and then drops it, in two requests. If it stalled between them while a smaller rival published, that rival's table would be dropped. Its files would remain, and the next run would make it again.
 - Remote signing, SigV4 for REST, `.pyiceberg.yaml`, and pyiceberg's `auth.*` and `ssl.*` are not read. Settings for roles, profiles and server-side encryption are refused.
-
-## Wiring a command
-
-1. **Names and settings.** Use `TableName.isMeant` and `parse`, then `CatalogSettings.find` with the caller's file, environment and folder, then `TableCatalog.open`. Source and target may be in different catalogs. A resident worker can compare settings with `equals`.
-   Other workers should load the table by name, with their own settings.
-2. **The view.** Extend `FileForFileView`, as `ModelCommand.Copy` does. The supplier must load the source and each dictionary's whole mark afresh. Find the columns' ids by name once, and put every option that changes the output in `work`.
-3. **`make`** gets all of a step's units, so that they can be one load. Write each to `((LocationFileIO) order.io()).locate(order.location(0, 1, mark.stamp()))`, durably, where the mark is that of the commit. Describe it with `order.spec()` and the source file's partition.
-   Throw Iceberg's `NotFoundException` if a source file has gone, and the step starts again. **Refuse a task that has deletes or is not Parquet** until there is a path for it: the key covers deletes, but only `make` can apply them.
-4. **Parquet.** Give each new column the id from `idOfAdded`, unless the file has no ids at all. Find the loaded column by id or by the name mapping. If the file lacks it, it is the identity partition's value, the initial default, or null. Drop columns with reserved ids, which hold the source's row lineage.
-   Engines answer `min` and `count` from metrics, so copy the source file's and add the codes'. Plans have no metrics: read them from `manifestLocation()` for the files being made.
-5. **A table of ours as the source.** `decode` and `bitmap` must call `MirroredTable.markOf` on the files that they read. `decode` needs the version of the dictionary's last erasure, and `bitmap` must say `mayBeTheOnlyCopy`.
-6. **Messages.** `TableRefusal` names `--rebuild`, `--since`, `--empty` and `--catalogs`, which the command must have. Warn if `Result.filesOfOthers` is not 0. `--dry-run` can print a `FileDifference`. `--follow` makes a new `Mirror` for each round, and should compare summaries first.
-7. **Jars.** Move the module above `cli` in `pom.xml`, and give it a folder of its own in the launcher, as S3 has. It needs SLF4J 2, and S3's folder has 1.7.

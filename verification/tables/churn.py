@@ -28,6 +28,7 @@ class Churn:
         self.lake = lake
         self.readers = readers
         self.reads: Counter[str] = Counter()
+        self.seed = seed
         self.random = random.Random(seed)
         self.next_id = 3000
         self.dictionary = "busy"
@@ -100,6 +101,7 @@ class Churn:
             "code",
             "--allow-gaps",
         )
+        self.lake.run("resume", self.dictionary)
 
     def restore(self) -> None:
         """The dictionary loses a version that all the tables have."""
@@ -135,7 +137,7 @@ class Churn:
                 self.lake.start(*words, "--local")
                 for words in [load, load, self.random.choice(others)]
             ]
-            change = changes[number % len(changes)]
+            change = changes[(self.seed + number) % len(changes)]
             for victim in self.random.sample(runs, 2):
                 Timer(self.random.uniform(1, LONGEST_RUN_SECONDS), victim.kill).start()
             with ThreadPoolExecutor() as threads:

@@ -97,7 +97,7 @@ class Trino(SqlReader):
         self.shell = Shell([java, *flags, *program], lake.folder / "trino.log")
 
     def query(self, sql: str) -> Rows:
-        return in_order(self.shell.ask(sql))
+        return in_order(map(plain, row) for row in self.shell.ask(sql))
 
 
 class Pyiceberg(Reader):
@@ -117,6 +117,11 @@ class Pyiceberg(Reader):
         for group, value in self.rows(table, [by, column]):
             groups[group].add(value)
         return in_order((group, len(values - {None})) for group, values in groups.items())
+
+
+def plain(cell: Any) -> Any:
+    """Trino's bytes come as an object with one field, in base 64."""
+    return cell.get("bytes", cell) if isinstance(cell, dict) else cell
 
 
 def cell_of(row: Any, column: str) -> Any:

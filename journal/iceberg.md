@@ -115,20 +115,39 @@ Whenever a run waits for the outside, it may crash, a rival may overtake it, or 
 After every commit to `main`, each row is checked against the source that the run saw, and each code against the history that the table's mark names.
 
 - **Seeds 0 to 399 passed:** 38,636 events, with 10,176 commits to `main`, 8,010 runs inside other runs, 2,582 crashes, 3,812 restores, 1,026 erasures, 387 renames and 188 imports.
-  So did seeds 400 to 588, which had 18,142 events and planned on Iceberg's own threads, as a command will. With the guards in place, no seed has failed.
+  So did seeds 400 to 588, which had 18,142 events and planned on Iceberg's own threads, as a command will. After the remedies above, so did seeds 2000 to 2079. With the guards in place, no seed has failed.
 - **The suite** plays 8 seeds. With the module's other tests and its planted bugs, that took 66 core-seconds.
-- **20 planted bugs** are all caught, each within the first 28 seeds. One, that compacted files are trusted, outlasted a search of several minutes until the model got an event that compacts a whole target and then loses history.
+- **21 planted bugs** are all caught, each within the first 44 seeds. One, that compacted files are trusted, outlasted a search of several minutes until the model got an event that compacts a whole target and then loses history.
 - **The other tests** use SQLite, PostgreSQL 15, and MinIO with keys that the REST server vends. Three runs also race on threads of their own, with SQLite and files on disk.
 
 The model's files are Avro, its bitmaps are rows, and its dictionary is a list with real marks. [Real engines](../verification/tables/README.md) cover the rest.
 
-ENGINES
+- **Awkward tables:** 18 targets of 12 sources, before and after upkeep. Spark 4.1 and Trino 483 read all of them rightly, and pyiceberg 0.11 the 16 whose sources it can read. Those lack Avro files and variants.
+- **Churn:** 8 rounds on format version 2 and 6 on version 3, each with three runs at once, of which two are sent a kill. The latter ended early, since the check itself had not resumed the dictionary after an import.
+  In the former, the three engines read the target 32 times while runs were under way, and 24 times after kills. Each time it had just the rows of the snapshot that it named.
 
 **Not run:** any hosted catalog, and OAuth beyond the reference server's exchange of a credential for a token. The catalogs that forbid things are our own server, told to.
 
 ## Where the time goes
 
-TIME
+[The manual](../docs/iceberg.md#speed) has today's figures. All were taken on three cores of a busy host, so the core-seconds are surer than the seconds.
+
+A table costs an hour 0.11 s more than a folder does, at 3% of its size. The rows take the same path, so that is the metadata's. Spark took 3.4 times as long as the command there, where 5 was the aim.
+It also wrote a column of places for the checker. Its rows are in Snappy, like the command's, and not in Iceberg's slower default.
+
+On 100,000 files I expected the manifests to be the cost, and had a cache of them in mind. The profile gave Iceberg's threads a fifth of the samples. Nearly half went to our own pattern for the files' names, which ran three times on each, and to the streams round it.
+
+| On 100,000 files | Before | After |
+|---|---|---|
+| Each name read once, and no list of partitions unless one is guarded: a run that adds 346,000 rows | 2.92 s, and 4.6 core-seconds in the worker | 2.37 s, and 3.9 |
+| The same change: the first run, in 25 steps | 233 core-seconds | 256, on a busier host, so no gain shows |
+| 160 MiB beside the heap in place of 128, and a larger old generation: the first run's memory with `--memory 512m`, without mapped files | 521 MiB | 472 MiB, for 264 core-seconds |
+
+Each step still plans both tables afresh, so a first run's metadata grows with the square of its files. That is what makes a step safe after any kill or race. Keeping the parsed manifests between steps would be the next thing to try, if tables of a million files are met.
+
+Commands that name no table start no later. On a cold JVM, `status`, and a `load` and an `encode` of 1,000 rows, took 0.46, 0.67 and 0.59 s, against 0.47, 0.70 and 0.60 s in 0.6.0 (medians of 11, in turns).
+
+**Not measured:** a first run over many times the memory. The source above is only a little larger than its budget.
 
 ## Limits
 

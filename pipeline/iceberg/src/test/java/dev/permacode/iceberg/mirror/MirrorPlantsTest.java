@@ -163,7 +163,7 @@ class MirrorPlantsTest {
               ".orElse(othersMay)",
               ".orElse(false)",
               "the mark covers a wrong code",
-              1),
+              3),
           new Bug(
               "decoded values outlive an erasure",
               "Mirror",

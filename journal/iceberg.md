@@ -147,7 +147,7 @@ Each step still plans both tables afresh, so a first run's metadata grows with t
 
 Commands that name no table start no later. On a cold JVM, `status`, and a `load` and an `encode` of 1,000 rows, took 0.46, 0.67 and 0.59 s, against 0.47, 0.70 and 0.60 s in 0.6.0 (medians of 11, in turns).
 
-**Not measured:** a first run over many times the memory. The source above is only a little larger than its budget.
+**Not measured:** a first run over more than 3.6 times its `--memory`.
 
 ## Limits
 

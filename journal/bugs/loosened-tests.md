@@ -369,3 +369,30 @@ No schedule was found that gives a code twice, or lets an old or empty disk vote
 | `StreamDrill` | It lets a call that failed for certain be wholly committed, unless that had invalid ids. |
 
 [The design's page](../fence.md#what-the-second-reading-found) says what was mended.
+
+## After the fence
+
+A model that wrote none of them judged the changes after f7c514d6, through 54c7a8aa, apart from c6a243ac and 8383ab52. It only read, and ran nothing. The verdicts are on that source, before any narrowing.
+
+| Change | Verdict |
+|---|---|
+| A cold start gets `resume --nothing-lost` (2cddfe5d) | Right for three voters, which needed `give-up` at f77c00bd. **Too wide for five,** which then got no help. As read, four copied folders beside a wiped one now wait, which is a regression. Help only fewer than five. |
+| `ActsOnlyOnceWitnessed` excuses a departed shard's staged strings (6d8b3778) | **Too wide.** It goes by the committed placement, so an unwitnessed move is an excuse too. Check the witnessed placement's shards as well. |
+| It excuses a repair that ends after its shard has left (f243926d) | **Too wide.** That covers any file renamed after the move or up to 100 ms before it, a merge's too. Require that the node lacked the version before the rename. |
+| `HistoriesDrill` notes a setback twice (1e27a7e3) | The drill was wrong: a returning leader's evidence may stop loads. But **too wide,** since it also excuses a stop when nothing was lost. Require a fence and a newly set-aside log. |
+| `MonitorTest` polls until one pass asks for no status (d1e57681) | **Too wide.** Polling that asks only now and then would pass. Wait until the counts rest, and then judge one pass. |
+| Models and searches deleted (6d8b3778) | Right for `give-up` and the old entries. But the large search of `fence.pml` with `BOOKKEEPING` went with no reason given. `hear_seeds`, `hold_written` and `hold_stays` went too, though short rosters and holds remain. |
+| `LogTap.mayBeLost`, `LogCluster.mayBeRevoked`, `Barrier` and `UnfinishedMovesTest` (9146057f) | Stricter, as the earlier reading asked. Some slack is left. A repeated command is dated by its first twin. After one restore and fence, no later leader's barrier is checked before its first write, where only a leader from before the fence needs that. |
+| `SimWitness` shows the gap to the next read of the label (f243926d) | Right. The schedule that it removes needs a bucket that is emptied and refilled between two requests. It should apply only with `swapsIntoAGap`. |
+| Two plants get a second edit (841e8033) | Right, if their stories pass with that edit alone, which was not run. The two changed stories are stricter. |
+| `MonitorTest`'s gate, and `SwapTest`'s hang-ups (cba2794e) | The tests were wrong: two voters now go on, and a swap's outcome may be unknown. Such swaps are bounded, but left out of the count of double replacements. |
+| `ArchitectureTest` (bc1523e9) | As strict. Protocol code may not use the new edge. |
+| `RehearsalTest` plays one round (3f5ff31f) | As strict as before. It does not cover the second round that a node now plays. |
+| `BackupTest`'s unfinished restore (7d71e969), `BitmapTablesTest` (20be391b) | The product changed on purpose. Going back is still refused, and so are the same queries. |
+| `DiskTrialTest` allows 12 s for 8 (fd34816b) | The trial now also finds whether the limits share their time. Its figures are held as tightly. |
+| `JoinedCalls` and `StreamDrill` (0e3e27fd) | Stricter. |
+
+The other deleted lines in tests were skimmed, and showed no loosening.
+
+**A fence through an emptied node (8df9ba01)** is safe as read. That node only makes the compare-and-set, on the asker's record and only if it is labelled. The asker still judges the position and the majority.
+As with any voter that is asked, this assumes that its witness is the cluster's, and no stale copy.

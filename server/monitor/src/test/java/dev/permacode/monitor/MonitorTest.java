@@ -36,14 +36,14 @@ class MonitorTest {
         .toList();
   }
 
-  private boolean pollingAsksForNoStatus() throws Exception {
-    List<Object> before = List.of(statusesAskedOf(0), statusesAskedOf(1), statusesAskedOf(2));
-    assertThat(before.toString()).contains("status");
-    for (int node = 0; node < 3; node++) {
-      assertThat(get(node, "/health")).endsWith("200");
-      assertThat(get(node, "/ready")).endsWith("200");
-    }
-    return before.equals(List.of(statusesAskedOf(0), statusesAskedOf(1), statusesAskedOf(2)));
+  private List<List<String>> statusesAsked() throws Exception {
+    return List.of(statusesAskedOf(0), statusesAskedOf(1), statusesAskedOf(2));
+  }
+
+  private boolean statusesAreCounted() throws Exception {
+    List<List<String>> before = statusesAsked();
+    Thread.sleep(500);
+    return before.equals(statusesAsked());
   }
 
   @Test
@@ -54,7 +54,14 @@ class MonitorTest {
         await(node, "/restartable", "\n200");
       }
       // The leader may count the last request above only after it has answered.
-      Cli.waitUntil(this::pollingAsksForNoStatus);
+      Cli.waitUntil(this::statusesAreCounted);
+      List<List<String>> before = statusesAsked();
+      assertThat(before.toString()).contains("status");
+      for (int node = 0; node < 3; node++) {
+        assertThat(get(node, "/health")).endsWith("200");
+        assertThat(get(node, "/ready")).endsWith("200");
+      }
+      assertThat(statusesAsked()).isEqualTo(before);
 
       cluster.signal("STOP", 2);
       await(0, "/restartable", "is down.\n503");

@@ -396,3 +396,8 @@ The other deleted lines in tests were skimmed, and showed no loosening.
 
 **A fence through an emptied node (8df9ba01)** is safe as read. That node only makes the compare-and-set, on the asker's record and only if it is labelled. The asker still judges the position and the majority.
 As with any voter that is asked, this assumes that its witness is the cluster's, and no stale copy.
+
+## A plant that the idle check had made harmless
+
+Since a9c8fe2d an idle node checks the index runs that it has found, so `WrongIndexTest` no longer caught a search that skips that check. The scripted plant now removes both checks.
+The storms still have to catch the plant as it was, with the idle check in place. No second reader has seen this.

@@ -9,6 +9,12 @@ final class IndexPlants {
   private static final Edit NO_CHECK_AFTER_A_START =
       new Edit("storage.SecondSearch", "run.requireChecked();", "");
 
+  private static final Edit EVERY_FILE_WAS_CHECKED =
+      new Edit(
+          "storage.index.IndexFile",
+          "!name.endsWith(ending(cache.disk().modified(name)))",
+          "false");
+
   static final List<Plant> ALL =
       List.of(
           new Plant(
@@ -34,10 +40,13 @@ final class IndexPlants {
               "R4 an index that was found on disk proves a miss unchecked",
               "test WrongIndexTest everyStoredCopyIsWrongUnderItsChecksum",
               NO_CHECK_AFTER_A_START,
-              new Edit(
-                  "storage.index.IndexFile",
-                  "!name.endsWith(ending(cache.disk().modified(name)))",
-                  "false")),
+              EVERY_FILE_WAS_CHECKED,
+              // That test's nodes are idle before its load comes.
+              new Edit("storage.Checks", "holdings.indexes().checkFoundRuns(mayGoOn);", "")),
+          new Plant(
+              "R4 an index that was found on disk proves a miss unchecked, in storms",
+              NO_CHECK_AFTER_A_START,
+              EVERY_FILE_WAS_CHECKED),
           new Plant(
               "R4 an index's pages are read unchecked",
               "test WrongIndexTest bothSearchesWouldReadOneBadPage",

@@ -45,7 +45,6 @@ class PlantedBugTest {
       Set.of(
           "joined calls are judged together",
           "R4 a miss is worked out once",
-          "R4 an index that was found on disk proves a miss unchecked",
           "a restart puts the scrub off",
           "a version that the witness lacks is called the latest");
 

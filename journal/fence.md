@@ -252,6 +252,7 @@ A voter that can't reach the witness asks another to raise the term for it. Afte
   B and C then see just what they would after a plain restart, so B fences. If no running node remembers the version, its codes are given again. 0.6.0 waited for A, as it did after every restart. No design can tell the two cases apart,
   so the witness must not share a snapshot with a voter. A copy that changes the times of birth is still noticed.
 - **A moved log is fetched entry by entry.** If it alone holds the position, and has a snapshot past the others' logs, an operator must run `resume --nothing-lost`.
+- **Five voters on copied folders, one of them emptied, elect no leader** until `resume --nothing-lost`. In 0.6.0 they elected one, which served reads and stopped loads until the same command. The fault check's cold starts now run it at every size.
 - While the witness is down, deletions, new nodes, backups and the end of a drain wait.
 
 ### What the second reading found
@@ -278,6 +279,6 @@ The cure would be a flag that makes the rival evict itself, which was not built.
 | `TakeoverStormTest`, 100 seeds | 378 takeovers, and no code with two values |
 | Real clusters of five earlier releases, killed at each of three first starts | Every code was kept, and a fence then worked. |
 
-The large searches of `fence.pml` were not repeated after `holds_heads` and `cuts_only` replaced their first forms.
+A search of `holds_heads` with four entries, one election and two restores found no violation in 20,820,088 states. The other large searches of `fence.pml` were not repeated after `holds_heads` and `cuts_only` replaced their first forms. With `rosters.pml` and `witness.pml` gone, the rules on silent seeds and on holds have tests but no model.
 
 `Room.areVerified`, the wait of a full disk, has no planted bug. `ActsOnlyOnceWitnessed` takes the catalog as it is when a record is sent, so it can't see a position that is too early.

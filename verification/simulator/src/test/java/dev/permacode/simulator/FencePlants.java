@@ -81,7 +81,9 @@ final class FencePlants {
           new Plant(
               "a resume evicts nobody",
               "test RivalsTest theOriginalConfirmsNoCodeThatTheRestoreHasGiven",
-              new Edit(CLAIMS, "!evictions.isEmpty() &&", "false &&")),
+              new Edit(CLAIMS, "!evictions.isEmpty() &&", "false &&"),
+              // Its trial write alone would make this idle original look again.
+              new Edit(CLAIMS, "!isRewritten(theirs.readAgain())", "false")),
           new Plant(
               "a resume evicts nobody, in storms of takeovers",
               "test TakeoverStormTest noCodeIsShownWithTwoValues",

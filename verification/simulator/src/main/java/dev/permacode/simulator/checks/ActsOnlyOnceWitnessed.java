@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A fence can lose whatever the witness lacks. So no writer is told of an abort, no node of its id,
@@ -38,6 +39,8 @@ final class ActsOnlyOnceWitnessed extends Check {
 
   /** A repair that ends after its shard has left has never counted, and its file may go. */
   private final Map<String, Layout> layoutOnceReadBack = new HashMap<>();
+
+  private final Map<String, Long> repairedAtNanos = new HashMap<>();
 
   ActsOnlyOnceWitnessed(Cluster cluster, Ledger ledger) {
     super(cluster, ledger);
@@ -57,6 +60,8 @@ final class ActsOnlyOnceWitnessed extends Check {
   public void request(SimProcess from, SimProcess to, Request<?> request) {
     if (request instanceof NodeRequest.Stage stage && is(stage.dictionary())) {
       stagings.add(StagingId.of(stage.attempt(), stage.runs()));
+    } else if (request instanceof NodeRequest.Salvage salvage && is(salvage.dictionary())) {
+      repairedAtNanos.put(from.name(), cluster.world.nanos());
     }
   }
 
@@ -83,7 +88,7 @@ final class ActsOnlyOnceWitnessed extends Check {
       deletedUnfinished.add(
           process.name() + file.substring(0, file.length() - StoredFile.UNFINISHED.length()));
     }
-    if (operation.equals("rename") && file.contains(StoredFile.SUFFIX)) {
+    if (operation.equals("rename") && file.contains(StoredFile.SUFFIX) && isRepairing(process)) {
       String name =
           process.name() + file.substring(0, file.indexOf(StoredFile.SUFFIX)) + StoredFile.SUFFIX;
       noteLayoutFor(name);
@@ -115,9 +120,10 @@ final class ActsOnlyOnceWitnessed extends Check {
       return;
     }
     for (StagingId staging : unsettled) {
-      // What was staged for a shard that has left is of no use to any outcome.
+      // What was staged for a shard that has left by a witnessed move is of no use to any outcome.
       require(
-          Arrays.stream(layout().shardsOf(before.member()))
+          Stream.concat(Stream.of(layout()), placed.stream())
+              .flatMapToInt(it -> Arrays.stream(it.shardsOf(before.member())))
               .allMatch(it -> !before.hasStaged(staging, it) || after.hasStaged(staging, it)),
           () -> process.name() + " deletes " + file + " before the witness has its load's abort");
     }
@@ -137,6 +143,11 @@ final class ActsOnlyOnceWitnessed extends Check {
                   + " before the witness has the move of shard "
                   + shard);
     }
+  }
+
+  private boolean isRepairing(SimProcess node) {
+    Long last = repairedAtNanos.get(node.name());
+    return last != null && cluster.world.nanos() - last < TO_READ_BACK.toNanos();
   }
 
   private void noteLayoutFor(String file) {

@@ -347,7 +347,7 @@ public final class SimWitness {
       }
       arriveToWrite();
       boolean lands = !hasArrived.getAndSet(true) && land(name, tag, bytes, landed);
-      hasRefilledAGap |= lands && tag.isPresent() && isUnmounted();
+      hasRefilledAGap |= swapsIntoAGap && lands && tag.isPresent() && isUnmounted();
       returnFromWrite();
       return Optional.of(tagOf(bytes)).filter(_ -> lands);
     }

@@ -120,22 +120,28 @@ public final class HistoriesDrill {
     cluster.world.runUntil(() -> !operator.isAlive(), chance.millis(1, 5_000));
     operator.kill();
     int fences = cluster.witness.fences();
+    long setAside = logsSetAside();
     mishap.silenceTheLeader();
     noteSetback(mishap);
     for (int left = chance.between(1, 2); left > 0; left--) {
       awaitEnd(start(this::act));
     }
     mishap.end();
-    // Only now can the old leader's node tell of an unconfirmed change that is lost.
-    noteSetback(mishap);
+    if (cluster.witness.fences() > fences && logsSetAside() > setAside) {
+      // Only now can the old leader's node tell of an unconfirmed change that is lost.
+      noteSetback(mishap);
+    }
     coverage.reachIf(
         cluster.witness.fences() > fences && mishap.setback != FenceMishap.Setback.NONE,
         Case.FENCE_AFTER_A_RESTORE_AMID_COMMANDS);
-    coverage.reachIf(
-        cluster.hosts().stream()
-            .anyMatch(
-                it -> it.drive().names().stream().anyMatch(name -> name.contains("set-aside"))),
-        Case.UNWITNESSED_ENTRIES_LOST);
+    coverage.reachIf(logsSetAside() > setAside, Case.UNWITNESSED_ENTRIES_LOST);
+  }
+
+  private long logsSetAside() {
+    return cluster.hosts().stream()
+        .flatMap(it -> it.drive().names().stream())
+        .filter(name -> name.contains("set-aside"))
+        .count();
   }
 
   private void noteSetback(FenceMishap mishap) {

@@ -17,7 +17,12 @@ final class KnownCalls {
   private static final int SAMPLED_ROWS = 16;
 
   /** A call whose values all have codes in the version. */
-  record Known(AssignCall call, Codes codes, long invalid, Snapshot version) {}
+  record Known(AssignCall call, Codes codes, long invalid, Snapshot version) {
+    /** An invalid cell may be a raw UUID, which is valid as soon as the dictionary holds it. */
+    boolean holdsIn(Snapshot later) {
+      return later.continues(version) && (invalid == 0 || later.size() == version.size());
+    }
+  }
 
   private record Values(Strings rows, long invalid) {}
 

@@ -144,7 +144,7 @@ final class SharedLoads {
     try {
       Snapshot latest = latest();
       for (Known each : known) {
-        if (latest.continues(each.version())) {
+        if (each.holdsIn(latest)) {
           answer(each, latest);
         } else {
           startAfresh(List.of(each.call()));

@@ -30,7 +30,11 @@ final class JoinerPlants {
           new Plant(
               "known values are answered under the last load's rule",
               "test JoinerTest knownValuesAreNotAnsweredUnderARuleThatHasJustBeenAltered",
-              new Edit("client.SharedLoads", "latest.continues(each.version())", "true")),
+              new Edit("client.SharedLoads", "each.holdsIn(latest)", "true")),
+          new Plant(
+              "a cell that was invalid in the last load's version stays so",
+              "test JoinerTest aRawIdThatHasJustBeenLoadedIsNoLongerInvalid",
+              new Edit("client.KnownCalls", "invalid == 0 ||", "true ||")),
           new Plant(
               "a joiner goes on under any name",
               "test JoinerTest knownValuesAreNotAnsweredByADictionaryThatHasJustLostItsName",

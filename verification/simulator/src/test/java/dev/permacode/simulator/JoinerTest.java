@@ -303,6 +303,27 @@ class JoinerTest extends ScriptedCluster {
   }
 
   @Test
+  void aRawIdThatHasJustBeenLoadedIsNoLongerInvalid() {
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.UUID)));
+    List<Producer> producers = producers(4);
+    for (int call = 0; call < 200; call++) {
+      String id = "00000000-0000-0000-0000-%012d".formatted(call);
+      answers.add(producers.get(call % producers.size()).start(List.of(id)));
+      scene.world.runFor(Duration.ofMillis(5));
+    }
+    answers.forEach(answer -> assertThat(scene.finish(answer)).isCompleted());
+    Strings spelledOut = Strings.of(List.of("61626364-6566-6768-696a-6b6c6d6e6f70"));
+    long code = call(it -> it.dictionary(IDS).load(spelledOut)).codes().get(0);
+    Producer producer = producers.getFirst();
+    Assigner lenient = producer.dictionary.newAssigner(Reading.DEFAULT, Assigner.OnInvalid.NULL);
+
+    Assigned answer =
+        producer.client.call(_ -> lenient.getOrAssign(Strings.of(List.of("abcdefghijklmnop"))));
+
+    assertThat(answer.codes().array()).containsExactly(code);
+  }
+
+  @Test
   void aStreamMayHaveInvalidIdsBecomeNulls() {
     call(it -> it.dictionary(IDS).load(Strings.of(List.of("'7'"))));
     call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));

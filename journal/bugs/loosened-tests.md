@@ -401,3 +401,14 @@ As with any voter that is asked, this assumes that its witness is the cluster's,
 
 Since a9c8fe2d an idle node checks the index runs that it has found, so `WrongIndexTest` no longer caught a search that skips that check. The scripted plant now removes both checks.
 The storms still have to catch the plant as it was, with the idle check in place. No second reader has seen this.
+
+## The simulator's checks after 4,000 seeds of the fence
+
+Eleven seeds failed at 90d0f299. Two were a stall of the product, which 8df9ba01 ends. The builder put the other nine down to the checks, and changed those in 1e27a7e3, 6d8b3778 and 0077b19d. de0575c1 then narrowed the first two, as the reading above asked.
+A second reader (a model) read the differences of 0077b19d and de0575c1, and ran nothing:
+
+| Change | Verdict |
+|---|---|
+| `LogTap` takes a command for witnessed once it is applied, if no running voter has committed beyond the record's position | Right. It goes by the record's own position, where it went by what had been applied when the record was sent. |
+| A voter's move that is under way counts as a harm, so `AllIsWell` waits for it | It excuses one more state. Whether `status` should be clean during such a move was not examined. |
+| The narrower excuses of de0575c1 | Each is stricter than before. A rename is excused if the node has just asked for a repair, which is wider than the reading above proposed. |

@@ -165,7 +165,7 @@ final class Opened {
   }
 
   Import beginImport(Reading reading) {
-    Reply.Versions now = newest(true, Long.MAX_VALUE);
+    Reply.Versions now = newest(true, CatalogRequest.Latest.FOR_A_CHANGE);
     return new Import(shardMap, lookups, now.isStopped() ? newest(false) : now, reading);
   }
 }

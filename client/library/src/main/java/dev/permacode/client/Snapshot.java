@@ -485,12 +485,14 @@ public final class Snapshot {
             .sorted()
             .distinct()
             .toArray();
+    // Even with nothing to erase, since another cluster may have gone on and have the values.
+    Reply.Versions now =
+        shardMap.context.ask(
+            new CatalogRequest.Latest(
+                shardMap.spec.id(), false, CatalogRequest.Latest.FOR_A_CHANGE, ""));
     if (distinct.length == 0 && absent.length == 0) {
       return Erasure.ofNothing(shardMap, head);
     }
-    Reply.Versions now =
-        shardMap.context.ask(
-            new CatalogRequest.Latest(shardMap.spec.id(), false, Long.MAX_VALUE, ""));
     if (!now.lineage().contains(head)) {
       throw head.notInThisHistory();
     }

@@ -16,6 +16,10 @@ final class CopyPlants {
               "test StandbyTest oneThatHasGoneItsOwnWayIsLeftAsItIs",
               new Edit("server.catalog.Copies", "!catalog.head(copy).equals(from)", "false")),
           new Plant(
+              "a held original calls its head the latest after a takeover",
+              "test StandbyTest aHeldOriginalHasNoLatestVersionOnceItIsTakenOver",
+              new Edit("server.leader.Leader", "witness.requireTakeoversHeeded();", "")),
+          new Plant(
               "a copy is resumed beside its original",
               "test GrowthTest aCopyGivesNoCodeBesideItsOriginal",
               new Edit(

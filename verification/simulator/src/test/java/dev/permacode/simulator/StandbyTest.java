@@ -7,10 +7,13 @@ import dev.permacode.backup.BackupRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.records.WitnessRecord;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.store.LocalFile;
 import java.time.Duration;
@@ -107,6 +110,40 @@ class StandbyTest extends OperatedCluster {
     call(it -> it.resume(IDS));
     assertThat(load(IDS, "elder")).isEqualTo(11);
     assertRefused(standby, it -> load(it, IDS, "fig"), "Another cluster has gone on");
+  }
+
+  @Test
+  void aHeldOriginalHasNoLatestVersionOnceItIsTakenOver() {
+    load(IDS, "apple");
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    run(it -> it.hold(IDS));
+    // A write would keep the standby from evicting the original.
+    List<WitnessRecord> before = records().stream().map(this::recordIn).toList();
+    assertThat(call(StandbyTest::contents)).hasSize(1);
+    assertThat(records().stream().map(it -> recordIn(it).nonce()))
+        .isEqualTo(before.stream().map(WitnessRecord::nonce).toList());
+
+    standby.call(it -> it.resume(IDS));
+    standby.call(it -> load(it, IDS, "banana"));
+    assertRefused(scene.new Client(), StandbyTest::contents, "Another cluster has gone on");
+  }
+
+  @Test
+  void anErasureThatFindsNothingIsRefusedOnceTheOriginalIsTakenOver() {
+    load(IDS, "apple");
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    load(IDS, "banana");
+    standby.call(StandbyTest::promote);
+    standby.call(it -> load(it, IDS, SECRET));
+    assertRefused(
+        scene.new Client(),
+        it -> {
+          Snapshot latest = it.dictionary(IDS).latest();
+          return latest.erase(latest.find(Strings.of(List.of(SECRET))));
+        },
+        "Another cluster has gone on");
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -87,7 +88,7 @@ final class WitnessKeeper {
   private volatile Optional<Deadline> roundDue = Optional.empty();
 
   /** What a round may take beyond the usual, since the last was slow. */
-  private Duration slack = Duration.ZERO;
+  private volatile Duration slack = Duration.ZERO;
 
   /** Until then the last round, a slow one, does for a check that can't wait for its own. */
   private volatile Optional<Deadline> standsIn = Optional.empty();
@@ -318,6 +319,26 @@ final class WitnessKeeper {
   void requireUpFor(long dictionary) {
     require(() -> isUp() || isStopped(dictionary));
     requireVouchedFor(dictionary);
+  }
+
+  /** Returns once each dictionary that another cluster took over before this call is stopped. */
+  void requireTakeoversHeeded() {
+    if (hangs()) {
+      throw whyLoadsWait();
+    }
+    CompletableFuture<Set<List<Object>>> read = office.scheduler.fork(round::readEvictions);
+    if (!office.scheduler.await(read, PATIENCE.plus(slack)) || read.isCompletedExceptionally()) {
+      // A round shows whether the store hangs, so that no more reads pile up.
+      requests.incrementAndGet();
+      call();
+      throw PermacodeException.unavailable(
+          "The witness %s doesn't answer, so it is unknown whether another cluster has taken the dictionary over."
+              .formatted(witness));
+    } else if (!round.hasHeeded(read.resultNow())) {
+      wantsAllRead.set(true);
+      requests.incrementAndGet();
+      require(() -> round.hasHeeded(read.resultNow()));
+    }
   }
 
   /** Returns once the version can't be lost unnoticed, or its dictionary is stopped. */

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -68,6 +69,9 @@ final class WitnessRound {
   private volatile Map<Long, Fork> forks = Map.of();
   private volatile List<Reached> judged = List.of();
   private volatile List<Reached> successors = List.of();
+
+  /** The evictions that the last round has stopped dictionaries for, where they call for that. */
+  private volatile Set<List<Object>> heeded = Set.of();
 
   WitnessRound(Office office, Sightings sightings, Witness witness) {
     this.office = office;
@@ -113,6 +117,7 @@ final class WitnessRound {
       Rivals rivals = claims.rivals();
       lastRead = Optional.of(claims);
       List<Reached> lost = judge(before, withClaims(before.reachedWithKin(), before), rivals);
+      heeded = evictionsIn(before.record());
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return Optional.empty();
       }
@@ -148,6 +153,21 @@ final class WitnessRound {
         "Another cluster that shares a dictionary with this one keeps changing its record in "
             + witness
             + ". Pause its loads.");
+  }
+
+  /** Any task may call this. It writes nothing, and so keeps no other cluster from evicting. */
+  Set<List<Object>> readEvictions() {
+    return evictionsIn(witness.files().readRecord(office.consensus.identity()));
+  }
+
+  boolean hasHeeded(Set<List<Object>> evictions) {
+    return heeded.containsAll(evictions);
+  }
+
+  private static Set<List<Object>> evictionsIn(ClusterRecord own) {
+    return own.record().evictions().stream()
+        .map(it -> List.<Object>of(it.cluster(), it.copy().dictionary(), it.copy().head()))
+        .collect(Collectors.toSet());
   }
 
   private void requireOffice() {

@@ -104,7 +104,7 @@ final class HistoryTest extends Workbench {
       cli.run("bitmap", "coded", "--out", "b").failed(1, "incomplete", "failed");
       run("resume", "--after", 1).failed(1, "seen codes of", "up to 2");
       cli.run("resume", "--nothing-lost").failed(1, "up to 2");
-      run("resume", "--after", 2).succeeded();
+      assertThat(run("resume", "--after", 2).succeeded().out()).contains("repeat the erasures");
       load("next", "cat");
       assertThat(lines("coded/next/next.txt")).containsExactly("3");
     }

@@ -149,6 +149,10 @@ final class ResumeCommand extends ClientCommand {
     String codes =
         "Version %d retired %d unused codes, and new ones start above %d."
             .formatted(report.version(), report.retired(), report.size());
+    if (report.retired() > 0) {
+      codes +=
+          " If you load the lost values again, any that were erased come back under new codes, so then repeat the erasures.";
+    }
     return (report.held()
             ? "%1$s is not stopped, but its loads are still held after an import or a restore. %2$s Once it has every code that is in use, run 'permacode resume %1$s'."
             : "%1$s takes loads. %2$s")

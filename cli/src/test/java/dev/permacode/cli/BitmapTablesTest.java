@@ -12,6 +12,7 @@ import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -250,6 +251,40 @@ final class BitmapTablesTest extends Workbench {
     cli.run("count", "t", curve).failed(1, "spell the same");
     assertThat(count("t", curve, "--as=c=text")).isEqualTo("2\tde\t1\n");
     cli.run("count", "t", curve, "--span=b:dt").failed(2, "At least one set");
+  }
+
+  @Test
+  void keepingSpellingsApartLeavesNumbersInOrder() throws Exception {
+    table(write("a.csv", "n,code\n9,1\n10,2\n10,3\n8,4\n"), "t", "n");
+    assertThat(count("t", "--where=n<9", "--as=n=bytes")).isEqualTo("1\n");
+  }
+
+  @Test
+  void equalFoldersEachNeedATable() throws Exception {
+    for (String day : List.of("rows/dt=1", "rows/dt=2", "plain/mon", "plain/tue")) {
+      Path file = folder.resolve(write(day + "/a.csv", "code\n1\n"));
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+    }
+    table("plain/mon", "p/dt=1");
+    cli.run("count", "p", "--made-from=plain").failed(1, "no table sums up");
+    table("rows/dt=1", "t/dt=1");
+    cli.run("count", "t", "--made-from=rows").failed(1, "no table sums up", "dt=2");
+    cli.run("count", "t", "--made-from=rows/dt=2").failed(1, "it is stale");
+    table("rows/dt=2", "t/dt=2");
+    Files.move(folder.resolve("rows"), folder.resolve("moved"));
+    assertThat(count("t", "--made-from=moved")).isEqualTo("1\n");
+  }
+
+  @Test
+  void aFoldersNameDoesNotExcuseATableWithItsOwnColumn() throws Exception {
+    List<String> count = List.of("count", "t", "--require=dt=1..1", "--made-from=rows");
+    table(write("rows/dt=1/a.csv", "dt,code\n1,1\n"), "t/dt=1", "dt");
+    write("rows/dt=2/a.csv", "dt,code\n1,2\n2,1\n");
+    cli.run(count).failed(1, "no table sums up", "dt=2");
+    table("rows/dt=2", "t/dt=2", "dt");
+    assertThat(cli.run(count).succeeded().out()).isEqualTo("2\n");
+    write("rows/dt=2/a.csv", "dt,code\n2,1\n");
+    cli.run(count).failed(1, "it is stale");
   }
 
   @Test

@@ -70,6 +70,16 @@ record MadeFrom(String folder, String id, long revision, int files, String diges
     return of(all).stream().filter(it -> wanted.contains(it.output())).toList();
   }
 
+  /**
+   * What stays the same when another machine has the output at another path: the digest, and the
+   * folders like {@code dt=mon} that end the path, which are columns of its rows.
+   */
+  String portableName() {
+    return List.of(folder.split("/")).reversed().stream()
+        .takeWhile(name -> name.contains("="))
+        .collect(Collectors.joining("/", digest + "/", ""));
+  }
+
   private Output output() {
     return new Output(folder, id, revision);
   }

@@ -37,21 +37,6 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
 
   public void check(List<InputFile> tables, Merging merging)
       throws IOException, InterruptedException {
-    if (!ranges.isEmpty()) {
-      checkRanges(tables, merging);
-    }
-    if (madeFrom != null) {
-      checkFresh(tables, madeFrom.codes().files());
-    }
-  }
-
-  private void checkRanges(List<InputFile> tables, Merging merging)
-      throws IOException, InterruptedException {
-    double all =
-        ranges.stream().mapToDouble(RequiredRange::steps).reduce(1, (one, other) -> one * other);
-    UsageException.check(
-        all <= RequiredRange.MOST_STEPS,
-        "--require takes at most %,d days or hours.".formatted(RequiredRange.MOST_STEPS));
     GroupColumns columns =
         new GroupColumns(
             tables,
@@ -59,6 +44,30 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
             "--require",
             ReadOptions.DEFAULT,
             merging);
+    if (!ranges.isEmpty()) {
+      checkRanges(tables, columns);
+    }
+    if (madeFrom != null) {
+      checkFresh(tables, madeFrom.codes().files(), rangesOfFolders(tables, columns));
+    }
+  }
+
+  /** A file's own column comes before a folder's name, which then says nothing of its rows. */
+  private List<RequiredRange> rangesOfFolders(List<InputFile> tables, GroupColumns columns) {
+    return IntStream.range(0, ranges.size())
+        .filter(
+            i -> tables.stream().allMatch(it -> columns.of(it).get(i).input() instanceof Partition))
+        .mapToObj(ranges::get)
+        .toList();
+  }
+
+  private void checkRanges(List<InputFile> tables, GroupColumns columns)
+      throws IOException, InterruptedException {
+    double all =
+        ranges.stream().mapToDouble(RequiredRange::steps).reduce(1, (one, other) -> one * other);
+    UsageException.check(
+        all <= RequiredRange.MOST_STEPS,
+        "--require takes at most %,d days or hours.".formatted(RequiredRange.MOST_STEPS));
     BitSet missing = new BitSet();
     missing.set(0, (int) all);
     Parallel.map(tables, file -> coveredBy(columns.of(file))).forEach(missing::andNot);
@@ -132,16 +141,16 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
     return String.join(" ", cells);
   }
 
-  /** Outputs go by their digests alone, since another machine may have them at other paths. */
-  private void checkFresh(List<InputFile> tables, List<InputFile> rows)
+  private static void checkFresh(
+      List<InputFile> tables, List<InputFile> rows, List<RequiredRange> ofFolders)
       throws IOException, InterruptedException {
     Set<String> present =
-        MadeFrom.of(rows).stream().map(MadeFrom::digest).collect(Collectors.toSet());
-    List<InputFile> chosen = tables.stream().filter(this::mayBeInRanges).toList();
+        MadeFrom.of(rows).stream().map(MadeFrom::portableName).collect(Collectors.toSet());
+    List<InputFile> chosen = tables.stream().filter(it -> mayBeIn(ofFolders, it)).toList();
     List<List<MadeFrom>> listed = Parallel.map(chosen, MadeFrom::listedIn);
     for (int i = 0; i < chosen.size(); i++) {
       for (MadeFrom output : listed.get(i)) {
-        if (!present.contains(output.digest())) {
+        if (!present.contains(output.portableName())) {
           throw chosen
               .get(i)
               .source()
@@ -151,11 +160,19 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
         }
       }
     }
-    Set<String> summedUp =
-        listed.stream().flatMap(List::stream).map(MadeFrom::digest).collect(Collectors.toSet());
-    List<InputFile> due = rows.stream().filter(this::mayBeInRanges).toList();
+    Map<String, Set<String>> summedUp =
+        listed.stream()
+            .flatMap(List::stream)
+            .collect(
+                Collectors.groupingBy(
+                    MadeFrom::portableName,
+                    Collectors.mapping(MadeFrom::folder, Collectors.toSet())));
+    // Equal folders each need a listing of their own.
+    Map<String, Integer> needed = new HashMap<>();
+    List<InputFile> due = rows.stream().filter(it -> mayBeIn(ofFolders, it)).toList();
     for (MadeFrom output : MadeFrom.ofOutputsWith(due, rows)) {
-      if (!summedUp.contains(output.digest())) {
+      String name = output.portableName();
+      if (needed.merge(name, 1, Integer::sum) > summedUp.getOrDefault(name, Set.of()).size()) {
         throw PermacodeException.invalid(
             "The count would be too low: no table sums up %s as it is now. Run 'permacode bitmap' on it."
                 .formatted(output.folder()));
@@ -164,7 +181,7 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
   }
 
   /** By the names of its folders. */
-  private boolean mayBeInRanges(InputFile file) {
+  private static boolean mayBeIn(List<RequiredRange> ranges, InputFile file) {
     return ranges.stream()
         .allMatch(
             range -> {

@@ -260,6 +260,17 @@ final class BitmapTablesTest extends Workbench {
   }
 
   @Test
+  void partOfATableDoesNotSumUpItsRows() throws Exception {
+    String codes =
+        LongStream.rangeClosed(1, 2_000_000)
+            .mapToObj(n -> Long.toString(n << 16))
+            .collect(joining("\n"));
+    table(write("rows/a.csv", "code\n" + codes), "t");
+    cli.run("count", "t/bitmaps-00000.parquet", "--made-from=rows").failed(1, "1 of the 2 files");
+    assertThat(count("t", "--made-from=rows")).isEqualTo("2000000\n");
+  }
+
+  @Test
   void equalFoldersEachNeedATable() throws Exception {
     for (String day : List.of("rows/dt=1", "rows/dt=2", "plain/mon", "plain/tue")) {
       Path file = folder.resolve(write(day + "/a.csv", "code\n1\n"));

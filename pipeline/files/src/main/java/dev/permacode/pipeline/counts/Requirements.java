@@ -6,6 +6,7 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.ValueNumbering;
+import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.dataset.DatasetSource;
 import dev.permacode.pipeline.dataset.InputFile;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -148,6 +150,7 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
         MadeFrom.of(rows).stream().map(MadeFrom::portableName).collect(Collectors.toSet());
     List<InputFile> chosen = tables.stream().filter(it -> mayBeIn(ofFolders, it)).toList();
     List<List<MadeFrom>> listed = Parallel.map(chosen, MadeFrom::listedIn);
+    checkWhole(chosen, listed);
     for (int i = 0; i < chosen.size(); i++) {
       for (MadeFrom output : listed.get(i)) {
         if (!present.contains(output.portableName())) {
@@ -176,6 +179,29 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
         throw PermacodeException.invalid(
             "The count would be too low: no table sums up %s as it is now. Run 'permacode bitmap' on it."
                 .formatted(output.folder()));
+      }
+    }
+  }
+
+  /** Each file of a table lists all that the table sums up, so one alone vouches for too much. */
+  private static void checkWhole(List<InputFile> files, List<List<MadeFrom>> listed)
+      throws IOException, InterruptedException {
+    record Table(String folder, List<MadeFrom> outputs, String files) {}
+    List<String> parts = Parallel.map(files, file -> BitmapColumn.part(file.source()));
+    List<Table> tables = new ArrayList<>();
+    Map<Table, Set<String>> given = new HashMap<>();
+    for (int i = 0; i < files.size(); i++) {
+      String part = parts.get(i);
+      String folder = String.valueOf(files.get(i).source().location().parent());
+      tables.add(new Table(folder, listed.get(i), part.substring(part.indexOf('/') + 1)));
+      given.computeIfAbsent(tables.getLast(), _ -> new HashSet<>()).add(part);
+    }
+    for (Table table : tables) {
+      String found = Integer.toString(given.getOrDefault(table, Set.of()).size());
+      if (!found.equals(table.files())) {
+        throw PermacodeException.invalid(
+            "The count would be too low: it has only %s of the %s files of the table in %s. Give all of them, in one folder."
+                .formatted(found, table.files(), table.folder()));
       }
     }
   }

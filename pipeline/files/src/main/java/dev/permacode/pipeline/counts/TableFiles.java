@@ -95,7 +95,7 @@ public final class TableFiles {
 
   /** Returns how many rows the file has. */
   public long write(int file, Destination to) throws IOException {
-    writer.write(files.get(file), to);
+    writer.write(files, file, to);
     return files.get(file).size();
   }
 }

@@ -85,9 +85,17 @@ public final class BitmapColumn {
 
   /** What a table of ours says of the outputs that it sums up. */
   public static Optional<String> madeFrom(Source source) {
+    return noteIn(source, BitmapTableWriter.MADE_FROM_KEY);
+  }
+
+  /** Such as {@code 0/3}, for the first of a table's three files. */
+  public static String part(Source source) {
+    return noteIn(source, BitmapTableWriter.PART_KEY).orElse("0/1");
+  }
+
+  private static Optional<String> noteIn(Source source, String key) {
     return Optional.ofNullable(
-        StoredSchemas.asMap(Footer.read(source).metadata().key_value_metadata)
-            .get(BitmapTableWriter.MADE_FROM_KEY));
+        StoredSchemas.asMap(Footer.read(source).metadata().key_value_metadata).get(key));
   }
 
   public long rows(int section) {

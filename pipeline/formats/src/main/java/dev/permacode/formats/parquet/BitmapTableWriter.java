@@ -37,6 +37,7 @@ public record BitmapTableWriter(
   public static final String COLUMN = "bitmap";
 
   static final String MADE_FROM_KEY = "permacode.made-from";
+  static final String PART_KEY = "permacode.table-part";
 
   /** A reader passes over the row groups that it has no use for, so they are small. */
   private static final int ROW_GROUP_BYTES = 512 << 10;
@@ -48,7 +49,9 @@ public record BitmapTableWriter(
   public record Row(
       IntFunction<byte @Nullable []> names, Supplier<byte[]> bitmap, int bitmapBytes) {}
 
-  public void write(List<Row> rows, Destination to) throws IOException {
+  /** Writes one of a table's files, which go by their positions. */
+  public void write(List<List<Row>> files, int file, Destination to) throws IOException {
+    List<Row> rows = files.get(file);
     TableWriter table = new TableWriter(to.out(), to.fieldIds());
     List<TableFields.Kind> kinds =
         IntStream.range(0, groupColumns.size())
@@ -74,6 +77,9 @@ public record BitmapTableWriter(
       table.endRowGroup(some.size(), null);
     }
     table.note(MADE_FROM_KEY, madeFrom);
+    if (files.size() > 1) {
+      table.note(PART_KEY, file + "/" + files.size());
+    }
     Map<String, String> all = new TreeMap<>(marks);
     all.putAll(to.marksOf(List.of(COLUMN)));
     table.finish(all);

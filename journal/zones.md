@@ -29,7 +29,7 @@ So an hourly job never starts from an old verdict.
 - A replica's first pass gives up its copies from a silent server, and syncs the rest. The server and the third holder are a majority, so nobody needs a strike. If they are not, the leader asks again, and the second pass waits as long as before.
   That keeps a link that is only full from failing for ever.
 
-Each change's own gain, in `ZonesTest`, where the usual median is 76 ms of simulated time. With all three it stays under 1.5 times that.
+Each change's own gain, in `ZonesTest`, where the usual median is 76 ms of simulated time. With all three it stays under 1.5 times that, but for [a distant node](bugs/distant-node-slows-small-loads.md).
 
 | Left out | Failure | Median |
 |---|---|---|

@@ -24,7 +24,7 @@ final class ZonePlants {
                   "client.routing.Router", "router.choice.avoid(SickLinks.State.SILENT);", "")),
           new Plant(
               "a distant node serves small loads",
-              TEST + "norDoesADistantNodeWhichServesAgainOnceItIsNear",
+              TEST + "aDistantNodeServesNoSmallLoadUntilItIsNear",
               new Edit("client.Load", "router.choice.avoid(SickLinks.State.LATE);", "")),
           new Plant(
               "a rack that is away is rebuilt as one node would be",

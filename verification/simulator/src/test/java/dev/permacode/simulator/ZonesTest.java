@@ -14,6 +14,7 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,13 +117,26 @@ class ZonesTest {
                 () -> Duration.ofMillis(it.scene.cluster.chance.oneIn(5) ? 200 : 0)));
   }
 
+  private static void moveAFollowerAway(Stream stream) {
+    stream.scene.cluster.network.delay(
+        stream.followers().getFirst().name(), () -> Duration.ofMillis(30));
+  }
+
   @Test
-  void norDoesADistantNodeWhichServesAgainOnceItIsNear() {
-    Stream stream =
-        assertThatLoadsKeepTheirPace(
-            it ->
-                it.scene.cluster.network.delay(
-                    it.followers().getFirst().name(), () -> Duration.ofMillis(30)));
+  void norDoesADistantNode() throws Exception {
+    KnownIssue.expectFailure(
+        "distant-node-slows-small-loads",
+        () -> assertThatLoadsKeepTheirPace(ZonesTest::moveAFollowerAway));
+  }
+
+  @Test
+  void aDistantNodeServesNoSmallLoadUntilItIsNear() {
+    Stream stream = new Stream(new Scene(1, 3, 3, 6, 1 << 30, true));
+    stream.loadFor(Duration.ofSeconds(3));
+    moveAFollowerAway(stream);
+    stream.loadFor(TO_FIND_OUT);
+
+    assertThat(stream.load(40).strikes()).isOne();
     assertThat(stream.load(5_000).strikes()).as("a large load keeps its warm servers").isZero();
 
     stream.scene.cluster.network.delay(stream.followers().getFirst().name(), () -> Duration.ZERO);

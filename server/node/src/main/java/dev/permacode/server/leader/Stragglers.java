@@ -214,10 +214,12 @@ final class Stragglers {
   private OptionalDouble nanosToRead(int node, double toCome) {
     Work now = of(node).searches;
     Work halfway = of(node).halfway;
-    long nanos = now.busyNanos() - halfway.busyNanos();
+    // A time as short as a pause shows no rate, so the whole search stands in for it.
+    Work since = now.busyNanos() - halfway.busyNanos() > pauseNanos ? halfway : Work.NONE;
+    long nanos = now.busyNanos() - since.busyNanos();
     double usualSoFar = bytesEach * (double) (now.done() + now.running());
-    double usualLately = bytesEach * (double) (now.done() - halfway.done());
-    double lately = (double) Math.max(1, now.bytesRead() - halfway.bytesRead());
+    double usualLately = bytesEach * (double) (now.done() - since.done());
+    double lately = (double) Math.max(1, now.bytesRead() - since.bytesRead());
     if (bytesEach < LEAST_BYTES_EACH
         || MOST_TIMES_READ * lately < usualLately
         || nanos <= pauseNanos

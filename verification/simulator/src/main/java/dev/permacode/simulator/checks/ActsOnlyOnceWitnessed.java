@@ -42,6 +42,14 @@ final class ActsOnlyOnceWitnessed extends Check {
 
   private final Map<String, Long> repairedAtNanos = new HashMap<>();
 
+  /** A slow disk may finish a repair's file long after its last strings were fetched. */
+  private final Set<String> begunByRepairs = new HashSet<>();
+
+  private record Copied(String node, StagingId staging, int shard) {}
+
+  private final Set<Copied> copies = new LinkedHashSet<>();
+  private final Map<String, Layout> layoutOnceNamed = new HashMap<>();
+
   ActsOnlyOnceWitnessed(Cluster cluster, Ledger ledger) {
     super(cluster, ledger);
   }
@@ -62,6 +70,10 @@ final class ActsOnlyOnceWitnessed extends Check {
       stagings.add(StagingId.of(stage.attempt(), stage.runs()));
     } else if (request instanceof NodeRequest.Salvage salvage && is(salvage.dictionary())) {
       repairedAtNanos.put(from.name(), cluster.world.nanos());
+    } else if (request instanceof NodeRequest.Copy copy && is(copy.dictionary())) {
+      for (int shard : copy.shards()) {
+        copies.add(new Copied(from.name(), copy.staging(), shard));
+      }
     }
   }
 
@@ -88,11 +100,23 @@ final class ActsOnlyOnceWitnessed extends Check {
       deletedUnfinished.add(
           process.name() + file.substring(0, file.length() - StoredFile.UNFINISHED.length()));
     }
-    if (operation.equals("rename") && file.contains(StoredFile.SUFFIX) && isRepairing(process)) {
+    if (operation.equals("create")
+        && file.endsWith(StoredFile.UNFINISHED)
+        && isRepairing(process)) {
+      begunByRepairs.add(process.name() + file);
+    }
+    if (operation.equals("rename") && file.contains(StoredFile.SUFFIX)) {
       String name =
           process.name() + file.substring(0, file.indexOf(StoredFile.SUFFIX)) + StoredFile.SUFFIX;
-      noteLayoutFor(name);
-      cluster.world.after(TO_READ_BACK, () -> noteLayoutFor(name));
+      if (exists()) {
+        layoutOnceNamed.put(name, layout());
+      }
+      if (isRepairing(process)) {
+        noteLayoutFor(name);
+        cluster.world.after(TO_READ_BACK, () -> noteLayoutFor(name));
+      } else if (begunByRepairs.contains(name + StoredFile.UNFINISHED)) {
+        noteLayoutFor(name);
+      }
     }
     if (!exists()
         || cluster.truth.isFrozen()
@@ -135,7 +159,8 @@ final class ActsOnlyOnceWitnessed extends Check {
                   .isPresent()
               || layout().holds(before.member(), shard)
               || after.holds(shard, version)
-              || !before.holds(shard, version),
+              || !before.holds(shard, version)
+              || isLateCopy(process, file, shard, before, after),
           () ->
               process.name()
                   + " deletes "
@@ -143,6 +168,18 @@ final class ActsOnlyOnceWitnessed extends Check {
                   + " before the witness has the move of shard "
                   + shard);
     }
+  }
+
+  /** A staged copy whose file got its name after the shard had left has never counted either. */
+  private boolean isLateCopy(
+      SimProcess node, String file, int shard, Autopsy before, Autopsy after) {
+    Layout then = layoutOnceNamed.get(node.name() + file);
+    return then != null
+        && !then.holds(before.member(), shard)
+        && copies.stream()
+            .filter(it -> it.node().equals(node.name()) && it.shard() == shard)
+            .map(Copied::staging)
+            .anyMatch(it -> before.hasStaged(it, shard) && !after.hasStaged(it, shard));
   }
 
   private boolean isRepairing(SimProcess node) {

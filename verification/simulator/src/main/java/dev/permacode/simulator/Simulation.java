@@ -184,14 +184,33 @@ final class Simulation {
             .toList();
     world.log("FAULT", () -> zone.stream().map(Host::name).toList() + " can't reach the witness");
     zone.forEach(cluster.witness::cutOff);
+    List<Host> before = cluster.hosts();
     workloads.forEach(each -> each.start(Duration.ofSeconds(1)));
     world.runFor(chance.millis(22_000, 27_000));
     storm();
+    leaveOneWayToTheWitness(zone, before);
     endStormAndAwaitLoads();
     cluster.coverage.reachIf(
         zone.size() > 1, Case.LOADS_GO_ON_WITH_A_ZONE_CUT_OFF_FROM_THE_WITNESS);
     cluster.witness.endCutOffs();
     heal();
+  }
+
+  /**
+   * If the storm has destroyed every node outside the zone, the witness is down for the whole
+   * cluster, and a new machine can't join. So one node gets its way back, and the rest stay cut
+   * off.
+   */
+  private void leaveOneWayToTheWitness(List<Host> zone, List<Host> before) {
+    if (cluster.hosts().stream()
+        .filter(host -> !zone.contains(host))
+        .anyMatch(host -> before.contains(host) || host.drive().names().contains("identity"))) {
+      return;
+    }
+    List<Host> left = zone.stream().filter(host -> !host.isRetired()).toList();
+    world.log("CALM", () -> left.getLast().name() + " reaches the witness again");
+    cluster.witness.endCutOffs();
+    left.subList(0, left.size() - 1).forEach(cluster.witness::cutOff);
   }
 
   private void drill() {

@@ -107,12 +107,28 @@ final class ArchiveFiles implements Archive {
 
   /** Takes a whole file. Returns once it has been read back, and would survive a power loss. */
   void store(long id, byte[] bytes) {
-    changing.run(
-        () -> {
-          replace(name(id), id, bytes);
-          needed.add(id);
-          damaged.remove(id);
-        });
+    try {
+      changing.run(
+          () -> {
+            replace(name(id), id, bytes);
+            needed.add(id);
+            damaged.remove(id);
+          });
+    } catch (PermacodeException failure) {
+      dropDraftIfLogIsEmpty();
+      throw failure;
+    }
+  }
+
+  /** The applier, which tidies otherwise, sleeps until the log has something, and it may never. */
+  private void dropDraftIfLogIsEmpty() {
+    try {
+      if (voter.read(voter.log::isEmpty)) {
+        dropDraft();
+      }
+    } catch (PermacodeException nextTime) {
+      LOG.log(Level.DEBUG, nextTime.getMessage());
+    }
   }
 
   private void replace(String name, long id, byte[] bytes) {

@@ -412,3 +412,10 @@ A second reader (a model) read the differences of 0077b19d and de0575c1, and ran
 | `LogTap` takes a command for witnessed once it is applied, if no running voter has committed beyond the record's position | Right. It goes by the record's own position, where it went by what had been applied when the record was sent. |
 | A voter's move that is under way counts as a harm, so `AllIsWell` waits for it | It excuses one more state. Whether `status` should be clean during such a move was not examined. |
 | The narrower excuses of de0575c1 | Each is stricter than before. A rename is excused if the node has just asked for a repair, which is wider than the reading above proposed. |
+
+Six of 4,000 seeds then failed at 592bb037. One was [a bug of the product](empty-voter-keeps-a-failed-draft.md). The same reader read the two other changes:
+
+| Change | Verdict |
+|---|---|
+| fc59bc15, for seeds 678, 2149 and 3895: a spare copy or a slow repair whose file got its name after its shard had left may be deleted | Right. Nothing can have rested on such a file, and one that was named before the move is judged as before. |
+| db96d493, for seeds 660 and 2988: if a storm destroys every node that could reach the witness, one survivor gets its way back | Right. The witness was down for the whole cluster, and the manual says that loads then wait. |

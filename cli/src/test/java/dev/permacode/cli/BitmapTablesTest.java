@@ -265,9 +265,31 @@ final class BitmapTablesTest extends Workbench {
         LongStream.rangeClosed(1, 2_000_000)
             .mapToObj(n -> Long.toString(n << 16))
             .collect(joining("\n"));
-    table(write("rows/a.csv", "code\n" + codes), "t");
-    cli.run("count", "t/bitmaps-00000.parquet", "--made-from=rows").failed(1, "1 of the 2 files");
-    assertThat(count("t", "--made-from=rows")).isEqualTo("2000000\n");
+    table(write("rows/a.csv", "code\n" + codes), "t/dt=1");
+    table(write("more/a.csv", "code\n1\n"), "t/dt=2");
+    String first = "t/dt=1/bitmaps-00000.parquet";
+    for (String requirement : List.of("--made-from=rows", "--require=dt=1..1")) {
+      cli.run("count", first, requirement).failed(1, "1 of the 2 files");
+      assertThat(count("t/dt=1", requirement)).isEqualTo("2000000\n");
+    }
+    assertThat(count(first, "t/dt=2", "--require=dt=2..2")).isEqualTo("1\n");
+  }
+
+  @Test
+  void anEqualFolderDoesNotStandInForOneThatHasGone() throws Exception {
+    for (String day : List.of("plain/mon", "plain/tue", "rows/dt=1/x", "rows/dt=2/x")) {
+      Path file = folder.resolve(write(day + "/a.csv", "code\n1\n"));
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+    }
+    table("plain/mon", "p/dt=1");
+    table("plain/tue", "p/dt=2");
+    table("rows/dt=1", "t/dt=1");
+    assertThat(count("p", "--made-from=plain")).isEqualTo("1\n");
+    assertThat(count("t", "--made-from=rows", "--require=dt=1..1")).isEqualTo("1\n");
+    Files.delete(folder.resolve("plain/tue/a.csv"));
+    Files.delete(folder.resolve("rows/dt=1/x/a.csv"));
+    cli.run("count", "p", "--made-from=plain").failed(1, "it is stale");
+    cli.run("count", "t", "--made-from=rows", "--require=dt=1..1").failed(1, "it is stale");
   }
 
   @Test

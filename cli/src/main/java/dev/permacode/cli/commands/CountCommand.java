@@ -160,7 +160,8 @@ final class CountCommand extends CountingCommand {
             ranges,
             madeFrom.isEmpty()
                 ? null
-                : input.open(madeFrom, "", null, memory.spillFolder()).selection());
+                : input.open(madeFrom, "", null, memory.spillFolder()).selection(),
+            TableOptions.areAmong(paths));
     return memory
         .pipeline()
         .run(

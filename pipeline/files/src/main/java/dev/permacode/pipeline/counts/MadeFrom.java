@@ -72,11 +72,11 @@ record MadeFrom(String folder, String id, long revision, int files, String diges
 
   /**
    * What stays the same when another machine has the output at another path: the digest, and the
-   * folders like {@code dt=mon} that end the path, which are columns of its rows.
+   * folders like {@code dt=mon} in the path, which are columns of its rows.
    */
   String portableName() {
-    return List.of(folder.split("/")).reversed().stream()
-        .takeWhile(name -> name.contains("="))
+    return Arrays.stream(folder.split("/"))
+        .filter(name -> name.contains("="))
         .collect(Collectors.joining("/", digest + "/", ""));
   }
 

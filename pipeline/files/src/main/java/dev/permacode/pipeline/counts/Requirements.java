@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -31,14 +33,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ranges each combination of their steps must have a folder with a table, or a row
  * @param madeFrom the files that the tables must sum up as they are now, if any
+ * @param areSnapshots whether a catalog chose the files. Then none is missing, though their footers
+ *     may name others that it has since replaced or passed over.
  */
-public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource madeFrom) {
-  public static final Requirements NONE = new Requirements(List.of(), null);
+public record Requirements(
+    List<RequiredRange> ranges, @Nullable DatasetSource madeFrom, boolean areSnapshots) {
+  public static final Requirements NONE = new Requirements(List.of(), null, false);
 
   private static final int MOST_NAMED = 5;
 
   public void check(List<InputFile> tables, Merging merging)
       throws IOException, InterruptedException {
+    if (ranges.isEmpty() && madeFrom == null) {
+      return;
+    }
     GroupColumns columns =
         new GroupColumns(
             tables,
@@ -49,8 +57,13 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
     if (!ranges.isEmpty()) {
       checkRanges(tables, columns);
     }
+    List<RequiredRange> ofFolders = rangesOfFolders(tables, columns);
+    List<InputFile> chosen = tables.stream().filter(it -> mayBeIn(ofFolders, it)).toList();
+    if (!areSnapshots) {
+      checkWhole(chosen);
+    }
     if (madeFrom != null) {
-      checkFresh(tables, madeFrom.codes().files(), rangesOfFolders(tables, columns));
+      checkFresh(chosen, madeFrom.codes().files(), ofFolders);
     }
   }
 
@@ -143,18 +156,21 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
     return String.join(" ", cells);
   }
 
+  /** Folders may be equal, so each that a table lists needs one of its own, and the other way. */
   private static void checkFresh(
       List<InputFile> tables, List<InputFile> rows, List<RequiredRange> ofFolders)
       throws IOException, InterruptedException {
-    Set<String> present =
-        MadeFrom.of(rows).stream().map(MadeFrom::portableName).collect(Collectors.toSet());
-    List<InputFile> chosen = tables.stream().filter(it -> mayBeIn(ofFolders, it)).toList();
-    List<List<MadeFrom>> listed = Parallel.map(chosen, MadeFrom::listedIn);
-    checkWhole(chosen, listed);
-    for (int i = 0; i < chosen.size(); i++) {
+    Map<String, Long> present =
+        MadeFrom.of(rows).stream()
+            .collect(Collectors.groupingBy(MadeFrom::portableName, Collectors.counting()));
+    List<List<MadeFrom>> listed = Parallel.map(tables, MadeFrom::listedIn);
+    Map<String, Set<String>> summedUp = new HashMap<>();
+    for (int i = 0; i < tables.size(); i++) {
       for (MadeFrom output : listed.get(i)) {
-        if (!present.contains(output.portableName())) {
-          throw chosen
+        Set<String> folders = summedUp.computeIfAbsent(output.portableName(), _ -> new HashSet<>());
+        folders.add(output.folder());
+        if (folders.size() > present.getOrDefault(output.portableName(), 0L)) {
+          throw tables
               .get(i)
               .source()
               .invalid(
@@ -163,14 +179,6 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
         }
       }
     }
-    Map<String, Set<String>> summedUp =
-        listed.stream()
-            .flatMap(List::stream)
-            .collect(
-                Collectors.groupingBy(
-                    MadeFrom::portableName,
-                    Collectors.mapping(MadeFrom::folder, Collectors.toSet())));
-    // Equal folders each need a listing of their own.
     Map<String, Integer> needed = new HashMap<>();
     List<InputFile> due = rows.stream().filter(it -> mayBeIn(ofFolders, it)).toList();
     for (MadeFrom output : MadeFrom.ofOutputsWith(due, rows)) {
@@ -183,27 +191,34 @@ public record Requirements(List<RequiredRange> ranges, @Nullable DatasetSource m
     }
   }
 
-  /** Each file of a table lists all that the table sums up, so one alone vouches for too much. */
-  private static void checkWhole(List<InputFile> files, List<List<MadeFrom>> listed)
-      throws IOException, InterruptedException {
-    record Table(String folder, List<MadeFrom> outputs, String files) {}
-    List<String> parts = Parallel.map(files, file -> BitmapColumn.part(file.source()));
-    List<Table> tables = new ArrayList<>();
-    Map<Table, Set<String>> given = new HashMap<>();
-    for (int i = 0; i < files.size(); i++) {
-      String part = parts.get(i);
-      String folder = String.valueOf(files.get(i).source().location().parent());
-      tables.add(new Table(folder, listed.get(i), part.substring(part.indexOf('/') + 1)));
-      given.computeIfAbsent(tables.getLast(), _ -> new HashSet<>()).add(part);
-    }
-    for (Table table : tables) {
-      String found = Integer.toString(given.getOrDefault(table, Set.of()).size());
-      if (!found.equals(table.files())) {
-        throw PermacodeException.invalid(
-            "The count would be too low: it has only %s of the %s files of the table in %s. Give all of them, in one folder."
-                .formatted(found, table.files(), table.folder()));
-      }
-    }
+  /** One file of a table would pass for all: it is in the table's folder, and has its listing. */
+  private static void checkWhole(List<InputFile> files) throws IOException, InterruptedException {
+    record Table(String folder, Optional<String> madeFrom, String files) {}
+    record Part(Table table, String name) {}
+    List<Part> parts =
+        Parallel.map(
+            files,
+            file -> {
+              String name = BitmapColumn.part(file.source());
+              return new Part(
+                  new Table(
+                      String.valueOf(file.source().location().parent()),
+                      BitmapColumn.madeFrom(file.source()),
+                      name.substring(name.indexOf('/') + 1)),
+                  name);
+            });
+    Map<Table, Long> given =
+        parts.stream()
+            .distinct()
+            .collect(Collectors.groupingBy(Part::table, LinkedHashMap::new, Collectors.counting()));
+    given.forEach(
+        (table, found) -> {
+          if (!found.toString().equals(table.files())) {
+            throw PermacodeException.invalid(
+                "The count would be too low: it has only %d of the %s files of the table in %s. Give all of them, in one folder."
+                    .formatted(found, table.files(), table.folder()));
+          }
+        });
   }
 
   /** By the names of its folders. */

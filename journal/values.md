@@ -97,6 +97,21 @@ one that is typed again, so the change is applied once more, to a rule with no s
 
 After an erasure no survey is trusted, and a run's own `--as` needs `--exact`. `erase` still surveys first, since a spelling that is known refuses even an exact run.
 
+## Sixteen bytes, judged alone
+
+A cell of 16 bytes may be a raw id or junk, and the batch used to decide the doubtful ones. That made a value's code [depend on how its rows were cut](bugs/one-row-call-takes-a-digest-for-text.md).
+No rule of the bytes alone is right for every cell, so the choice is which cells to call text. The shares are exact counts of all cells.
+
+| Text is | Random digests that are then invalid | |
+|---|---|---|
+| Whatever is printable ASCII | 1 in 8 million | Three in each standard hour. |
+| Letters, digits and six signs, as among digests before | 1 in 1.3 billion | `[ADVERTISING_ID]`, a macro that an ad server failed to fill, would be a user. So would any word with an accent. |
+| Letters of one case, digits and separators, with any three other characters | 1 in 500 million | |
+| **The same, if a capital among small letters starts a word** | 1 in 700 million | Kept. With four other characters it is 1 in 180 million. |
+
+Whether the dictionary already has digests was not used, since the order of calls would then decide. A cell with a UUID's version is never text, so no real UUID is lost, and `José.Müller123` gets a code.
+A cell whose UUID is held is always that UUID, so no id that an earlier release let in loses its code.
+
 ## Cost
 
 The standard hour against a dictionary of 30 million, at e7607ab on an idle 32-core EPYC, in turns. A dictionary of bytes does none of this work. Each figure

@@ -8,6 +8,6 @@
 
 **Fix:** `RawCells` knows a version in either place. Three raw ids with none show digests, whatever is beside them.
 
-**Test:** `CanonizerTest`: `rawGuidsInMicrosoftsByteOrderAreIdsInAnyCompany` and `digestsMayBeTextByChanceWhereTheyAreTheFewer`.
+**Test:** `CanonizerTest`: `rawGuidsInMicrosoftsByteOrderAreIdsInAnyCompany`. The batch [no longer decides](one-row-call-takes-a-digest-for-text.md).
 
 **Cost:** A digest that is loaded alone, and could be Latin-1, is still invalid until it has been loaded as text.

@@ -9,7 +9,7 @@
 **Fix:** Plain words and digits are never a new UUID. Other text is one only among digests, which spell it by chance. Bytes that are not UTF-8, and have
 more than three beyond ASCII, are one unless the batch has UUIDs in text and none that is surely raw: they may then be text in another encoding.
 
-**Test:** `CanonizerTest.rawDigestsAreIdsBesideTextButWordsAreNoneBesideDigests` and `sixteenBytesThatCouldBeTextAreReadAsTheirColumnIs`.
+**Test:** `CanonizerTest.rawDigestsAreIdsBesideTextButWordsAreNoneBesideDigests` and `sixteenBytesOfTextAreInvalid`.
 
 **Cost:** About one new raw digest in a billion reads as words, and is invalid until it has been loaded once as text. Junk of 16 bytes with accents or
 other signs still passes among digests.

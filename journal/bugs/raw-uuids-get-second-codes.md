@@ -10,7 +10,7 @@ rows:<tab>1000` became a user.
 **Fix:** `RawCells` lets the batch decide those: UUIDs among raw ones, invalid among UUIDs in text. One whose id is held is always found. A dictionary with raw
 ids looks the text-like ones up by their bytes, which needs nothing stored, so it also mends one that was altered before. The audit counts them as twins.
 
-**Test:** `RuleTest.rawUuidsThatLookLikeTextKeepTheirCodes`, `CanonizerTest.sixteenBytesThatCouldBeTextAreReadAsTheirColumnIs`.
+**Test:** `RuleTest.rawUuidsThatLookLikeTextKeepTheirCodes`, `CanonizerTest.sixteenBytesOfTextAreInvalid`.
 
 **Cost:** A lookup for a batch with such a cell, and one more pass for the `alter` of raw ids. A new raw id with no version bits, whose bytes read as text, is
 invalid in a batch that has no other raw id. `neighbours-decide-a-raw-uuid` narrowed what the batch decides.

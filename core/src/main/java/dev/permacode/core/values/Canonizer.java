@@ -66,7 +66,7 @@ public final class Canonizer {
     }
     Strings values = new Strings(cells.count(), cells.totalBytes());
     values.addAll(cells, 0, row);
-    Set<String> suspects = kind == ValueKind.UUID ? RawCells.suspectsIn(cells) : Set.of();
+    Set<String> suspects = kind == ValueKind.UUID ? RawCells.textsIn(cells) : Set.of();
     Set<String> texts = suspects.isEmpty() ? suspects : notHeld.apply(suspects);
     while (row < cells.count()) {
       byte[] text = canonical(cells, row, texts);

@@ -3,74 +3,76 @@ package dev.permacode.core.values;
 import dev.permacode.core.strings.Strings;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
- * Tells raw UUIDs from text of 16 bytes. A few cells could be either. Those are UUIDs only if the
- * batch has other raw ids of their sort, and plain words never are.
+ * Tells raw UUIDs from text of 16 bytes, each by its own bytes, so that no value's code depends on
+ * the rows that come with it. Text is only what a raw id all but never is: no UUID that has a
+ * version, and one random digest in 700 million (journal/values.md).
  */
 final class RawCells {
-  /** Words in Latin-1 and its like have fewer bytes beyond ASCII. */
-  private static final int MOST_ACCENTS = 3;
+  /** One more would make text of four times as many digests. */
+  private static final int MOST_ODD = 3;
 
-  /** About one digest in a billion is of these characters alone. */
-  private static final Pattern WORDS = Pattern.compile("[\\w .:/()-]*");
+  private static final int TOO_ODD = MOST_ODD + 1;
+  private static final int LATIN_1_LETTER = 2;
+  private static final int RUN_OF_OTHER_SCRIPT = 3;
 
-  /** So many raw ids with no version are no accident, whatever is beside them. */
-  private static final int SOME_DIGESTS = 3;
+  /** The first byte of an accented Western letter in UTF-8. */
+  private static final byte ACCENT = (byte) 0xC3;
 
   private RawCells() {}
 
-  /** The cells of 16 bytes that nothing in this batch shows to be UUIDs. */
-  static Set<String> suspectsIn(Strings cells) {
-    byte[] bytes = cells.bytes();
-    boolean anySure = false;
-    boolean anyInText = false;
-    int binary = 0;
-    int withVersion = 0;
+  /** The cells of 16 bytes that read as text. */
+  static Set<String> textsIn(Strings cells) {
+    Set<String> texts = new LinkedHashSet<>();
     for (int row = 0; row < cells.count(); row++) {
-      int start = cells.start(row);
-      if (cells.length(row) == Uuids.BYTES && isBinary(bytes, start)) {
-        anySure = anySure || isSure(bytes, start);
-        binary++;
-        withVersion += Uuids.hasVersion(bytes, start) || Uuids.isGuid(bytes, start) ? 1 : 0;
-      }
-      anyInText |= cells.length(row) >= 2 * Uuids.BYTES;
-    }
-    boolean mayBeRaw = anySure || !anyInText;
-    // Only among ids with no version, such as digests, is one now and then text by chance.
-    boolean amongDigests = 2 * withVersion < binary || binary - withVersion >= SOME_DIGESTS;
-    Set<String> suspects = new LinkedHashSet<>();
-    for (int row = 0; row < cells.count(); row++) {
-      int start = cells.start(row);
-      if (cells.length(row) != Uuids.BYTES
-          || (mayBeRaw && (Uuids.hasVersion(bytes, start) || isBinary(bytes, start)))) {
-        continue;
-      }
-      String cell = Cells.of(cells, row);
-      if (!mayBeRaw || !amongDigests || WORDS.matcher(cell).matches()) {
-        suspects.add(cell);
+      if (cells.length(row) == Uuids.BYTES && isText(cells.bytes(), cells.start(row))) {
+        texts.add(Cells.of(cells, row));
       }
     }
-    return suspects;
+    return texts;
   }
 
-  private static boolean isSure(byte[] bytes, int start) {
-    for (int at = start; at < start + Uuids.BYTES; at++) {
-      if (bytes[at] >= 0 && bytes[at] < ' ' && "\t\r\n".indexOf(bytes[at]) < 0) {
-        return true;
+  /**
+   * Text is letters, digits and separators. If its letters are in one case it may have a few odd
+   * characters too, and among small letters a capital that starts a word is one of those.
+   */
+  private static boolean isText(byte[] bytes, int start) {
+    int end = start + Uuids.BYTES;
+    boolean hasSmall = false;
+    int oddCapitals = 0;
+    int odd = 0;
+    for (int at = start; at < end && odd <= MOST_ODD; at++) {
+      byte next = bytes[at];
+      if (next >= 'a' && next <= 'z') {
+        hasSmall = true;
+      } else if (next >= 'A' && next <= 'Z') {
+        boolean startsWord = at == start || !Character.isLetter(Math.max(0, bytes[at - 1]));
+        oddCapitals += startsWord ? 1 : TOO_ODD;
+      } else if (next < 0) {
+        int from = at;
+        while (at + 1 < end && bytes[at + 1] < 0) {
+          at++;
+        }
+        odd += oddnessBeyondAscii(bytes, from, at + 1);
+      } else if (Character.isISOControl(next) && "\t\r\n".indexOf(next) < 0) {
+        return false;
+      } else if ((next < '0' || next > '9') && " ._-".indexOf(next) < 0) {
+        odd++;
       }
     }
-    return (Uuids.hasVersion(bytes, start) || Uuids.isGuid(bytes, start))
-        && !Cells.isUtf8(bytes, start, start + Uuids.BYTES);
+    return (odd == 0 || odd + (hasSmall ? oddCapitals : 0) <= MOST_ODD)
+        && !Uuids.hasVersion(bytes, start)
+        && !Uuids.isGuid(bytes, start);
   }
 
-  private static boolean isBinary(byte[] bytes, int start) {
-    int beyondAscii = 0;
-    for (int at = start; at < start + Uuids.BYTES; at++) {
-      beyondAscii += bytes[at] < 0 ? 1 : 0;
+  /** A run of bytes counts by how often random ones make its like. */
+  private static int oddnessBeyondAscii(byte[] bytes, int from, int to) {
+    if (to - from == 1) {
+      return (bytes[from] & 0xFF) >= 0xC0 ? LATIN_1_LETTER : TOO_ODD;
+    } else if (!Cells.isUtf8(bytes, from, to)) {
+      return TOO_ODD;
     }
-    return isSure(bytes, start)
-        || (beyondAscii > MOST_ACCENTS && !Cells.isUtf8(bytes, start, start + Uuids.BYTES));
+    return to - from == 2 && bytes[from] == ACCENT ? 0 : RUN_OF_OTHER_SCRIPT;
   }
 }

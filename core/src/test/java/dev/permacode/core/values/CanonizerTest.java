@@ -72,7 +72,7 @@ final class CanonizerTest {
   }
 
   @Test
-  void sixteenBytesThatCouldBeTextAreReadAsTheirColumnIs() {
+  void sixteenBytesOfTextAreInvalid() {
     for (String cell : List.of("nicht verf\u00fcgbar.", "Total rows:\t1000", "not-a-valid-uuid")) {
       assertThat(read(UUIDS, UUID, cell)).containsExactly(UUID, INVALID);
       assertThat(read(UUIDS, cell)).containsExactly(INVALID);
@@ -106,17 +106,58 @@ final class CanonizerTest {
   }
 
   @Test
-  void digestsMayBeTextByChanceWhereTheyAreTheFewer() {
-    List<String> cells = new ArrayList<>();
-    for (int n = 0; n < 20; n++) {
-      cells.add(RulingTest.raw(RulingTest.uuid(n)));
+  void rawDigestsAreIdsAloneAndBesideText() {
+    Random random = new Random(1);
+    byte[] digest = new byte[Uuids.BYTES];
+    for (int n = 0; n < 30_000; n++) {
+      random.nextBytes(digest);
+      assertThat(read(UUIDS, Cells.of(digest)).get(0)).isNotEqualTo(INVALID);
+      assertThat(read(UUIDS, UUID, Cells.of(digest)).get(1)).isNotEqualTo(INVALID);
     }
-    cells.add("k]7~Q{x!0aZ@p#R;");
-    assertThat(read(UUIDS, cells.toArray(String[]::new))).endsWith(INVALID);
-    for (int n = 0; n < 3; n++) {
-      cells.add(RulingTest.raw("01f1e2d3-c4b5-0697-0879-6a5b4c3d2e2" + n));
+    assertThat(read(UUIDS, "k]7~Q{x!0aZ@p#R;")).doesNotContain(INVALID);
+  }
+
+  @Test
+  void aCellIsReadAlikeHoweverTheRowsAreCut() {
+    Random random = new Random(2);
+    List<String> cells = new ArrayList<>(List.of(UUID));
+    while (cells.size() < 3_000) {
+      byte[] cell = new byte[Uuids.BYTES];
+      random.nextBytes(cell);
+      // From digests to words, by way of everything between.
+      for (int letters = random.nextInt(60); letters > 0; letters--) {
+        cell[random.nextInt(cell.length)] = (byte) ('a' + random.nextInt(26));
+      }
+      cells.add(random.nextInt(9) == 0 ? RulingTest.uuid(cells.size()) : Cells.of(cell));
     }
-    assertThat(read(UUIDS, cells.toArray(String[]::new))).doesNotContain(INVALID);
+    List<@Nullable String> whole = read(UUIDS, cells.toArray(String[]::new));
+    assertThat(whole).contains(INVALID);
+    for (int rows : List.of(1, 2, 5)) {
+      List<@Nullable String> inCalls = new ArrayList<>();
+      for (int from = 0; from < cells.size(); from += rows) {
+        inCalls.addAll(read(UUIDS, cells.subList(from, from + rows).toArray(String[]::new)));
+      }
+      assertThat(inCalls).isEqualTo(whole);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[ADVERTISING_ID]",
+        "${ADVERTISER_ID}",
+        "01/02/2024 10:00",
+        "aZ3kQ9xB7mN2pL5w",
+        "Not Logged In Us",
+        "\u043d\u0435\u0438\u0437\u0432\u0435\u0441\u0442",
+        "\u672a\u77e5\u7528\u6237_001"
+      })
+  void junkOfSixteenBytesIsInvalidInAnyCompany(String text) {
+    String junk = Cells.ofText(text);
+    String digest = RulingTest.raw("01f1e2d3-c4b5-0697-0879-6a5b4c3d2e20");
+    assertThat(junk).hasSize(Uuids.BYTES);
+    assertThat(read(UUIDS, junk)).containsExactly(INVALID);
+    assertThat(read(UUIDS, digest, junk)).endsWith(INVALID);
   }
 
   @Test

@@ -46,7 +46,19 @@ Reading the code found a third: `erase` would have said that the bytes were gone
 A tester found more. Once the witness was lost too, nothing could promote a standby that had heard of an erasure, since `resume --nothing-lost` asked for `--erase-again` and did not take it. It does now.
 A purge's deadline passed unseen while the copy beside the original had not caught up, so the original now owes that purge until it has (`GrowthTest.aPurgeStaysDueWhileTheCopyHasItsBytes`).
 One is open. A held leader writes nothing to the witness, so it learns of a promotion only at its idle check, up to 30 s later, and answers for "latest" meanwhile. The manual says so.
-Two more are open, with one cause: while its witness is missing, a held restore takes no word but `--nothing-lost` (`Resumptions.isWordOnALoss`). That is refused to a client that has seen later loads, and passes over a copy that is catching up.
+
+## A new witness for a copy
+
+While its witness is missing, a held restore takes no word but `--nothing-lost`, and that word used to add a version. Three faults followed. A copy that was catching up could take no version, and so no witness.
+A client that had seen the original's later loads refused the word. And a copy that did take it could no longer catch up.
+
+| Option | Verdict |
+|---|---|
+| Cut the catalog back to the last whole version, and resume that | Not built. Records may be sealed, and running nodes have proved chains beyond it, so it would be a loss of history made on purpose. It would save one backup and one restore, when the region, the witness and the backup are all lost in a catch-up. |
+| Stop the copy as before, and lift the stop without a version | Not built. Catalogs are told apart by their resumes, so a stop that ends without one would need every such rule read again. |
+| Don't stop the copy | Kept (`Resumptions.keepCopy`). A copy gives no codes, so only the resume that ends its hold answers for them, and the client's memory is checked there. Only `--nothing-lost` spares copies: a word on one dictionary's codes admits a loss, in which a copy may have been promoted. |
+
+After a switch and back with no new string, both clusters had been resumed after one code. The loser is then stopped for the next code, so that its own resume must go higher. Its `drop` kept that code as one that was given, and the third switch was refused. A stop now says whether its code only breaks a tie.
 
 ## Against the targets
 

@@ -51,3 +51,7 @@ through a copy of the witness without `erasures/`, so the last list that any ent
 
 `LostErasuresTest`, `StoppedDecodesTest`, `RememberedErasuresTest`, `DatedErasuresTest` and `EarlierErasuresTest`. `HistoriesDrill` decodes every code before every command, and no longer excuses any erasure.
 `Lifetime` imports erased pairs into an older restore. `ErasurePlants` has the planted bugs.
+
+## Many lists after a restore
+
+A list names the ranges that its history had retired, and a restore of the lost history must fingerprint every string in them. That took about 20 s for 3 million codes, and was done for each list. Lists now share one search, in batches of 262,144 values (`LostErasuresTest.manyErasuresShareOneSearchOfTheLostCodes`).

@@ -2,7 +2,7 @@
 # Finds this user's worker. See docs/workers.md.
 
 # The commands that take all they need from their Invocation.
-HANDED_OVER='load|encode|decode|mark|export|bitmap|count|versions|verify|import|backup'
+HANDED_OVER='load|encode|decode|mark|export|bitmap|count|versions|verify|import|backup|restore'
 
 # Large loads end sooner one after another in the worker than side by side from cold. So they wait
 # for a command that may yet prove brief, but not for a backfill. See journal/overlap.md.

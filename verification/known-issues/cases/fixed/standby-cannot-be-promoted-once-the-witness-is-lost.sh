@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A value is erased on the original after the last backup, and the standby hides it. Then the main region and the witness are lost.
 # 'resume --nothing-lost' asked for --erase-again but did not take it, and every other resume waited for the witness, so nothing could promote the standby.
+# It was also refused to a client that had seen a later load, and its version kept the standby from catching up.
 # Right: the recipe of docs/copies.md promotes it. Run from the root of a built checkout, with PORT..PORT+39 free. Exit 1: the fault is there; 0: it is gone; 2: the steps could not be taken.
 set -u
 P=${PORT:?} PC=$PWD/bin/permacode
@@ -30,7 +31,7 @@ down() {
 }
 on() {
   echo "[$SECONDS s] @$*" >&2
-  PERMACODE_CLUSTER=$(ad $1) XDG_STATE_HOME=$W/state$1 timeout 100 "$PC" "${@:2}"
+  PERMACODE_CLUSTER=$(ad $1) timeout 100 "$PC" "${@:2}"
 }
 found() {
   up $1
@@ -42,6 +43,9 @@ must on 0 create d --shards 2 --replicas 1 --as bytes
 printf '%s\n' ann bob | must on 0 load d -
 must on 0 backup d --to bk
 must on 1 restore d --from bk
+echo eve | must on 0 load d -
+must on 0 backup d --to bk
+echo fay | must on 0 load d -
 echo ann >e.txt
 must on 0 erase d e.txt --confirm d --purge-within 30d
 seq 2 | must on 1 decode d - --out -
@@ -56,6 +60,8 @@ on 1 resume --nothing-lost 2>why && fault "an erasure was given up unasked"
 must grep -q -- --erase-again why
 on 1 resume --nothing-lost --erase-again || fault "the advice can't be followed"
 echo cat | on 1 load d - --out - --timeout 6 && fault "the copy gives codes before it is told the highest"
+on 1 restore d --from bk || fault "it can no longer catch up"
+on 1 resume d && fault "the code that this client has seen would be given again"
 must on 1 resume d --after 1000
 must on 1 resume d
 must on 1 erase d e.txt --confirm d

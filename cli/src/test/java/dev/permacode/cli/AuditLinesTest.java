@@ -78,6 +78,7 @@ class AuditLinesTest {
       Cli.waitUntil(() -> auditOf(cluster).toString().contains("action=export"));
       as(cluster, "load").run("drop", "d", "--confirm", "d").failed(1, "role 'admin'");
       admin.run("erase", "d", "gone.txt", "--confirm", "d", "--purge-within", "1h").succeeded();
+      as(cluster, "load").run("backup", "d", "--to", "b").failed(1, "role 'admin'");
       admin.run("backup", "d", "--to", "b").succeeded();
       admin.run("rename", "d", "e").succeeded();
       admin.run("drop", "e", "--confirm", "e").succeeded();
@@ -102,6 +103,7 @@ class AuditLinesTest {
               "action=drop credential=load dictionary=d outcome=denied",
               "action=erase credential=admin dictionary=d values=2 purge_within_seconds=3600 version=3 outcome=ok",
               "action=backup credential=admin dictionary=d values=500",
+              "action=backup credential=load dictionary=d outcome=denied",
               "action=backup-done credential=admin dictionary=d outcome=ok",
               "action=rename credential=admin dictionary=d to=e outcome=ok",
               "action=drop credential=admin dictionary=e outcome=ok",

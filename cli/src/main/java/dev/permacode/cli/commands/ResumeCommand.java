@@ -125,7 +125,7 @@ final class ResumeCommand extends ClientCommand {
   private static List<String> stillHeld(Permacode permacode) {
     try {
       return permacode.list().stream()
-          .filter(it -> it.state() == DictionaryInfo.State.HELD)
+          .filter(it -> it.state() == DictionaryInfo.State.HELD || it.state().isUnfinished())
           .map(DictionaryInfo::name)
           .toList();
     } catch (PermacodeException e) {
@@ -147,8 +147,10 @@ final class ResumeCommand extends ClientCommand {
 
   private static String describe(Report report) {
     String codes =
-        "Version %d retired %d unused codes, and new ones start above %d."
-            .formatted(report.version(), report.retired(), report.size());
+        report.held() && report.retired() == 0
+            ? "It has version %d, with codes up to %d.".formatted(report.version(), report.size())
+            : "Version %d retired %d unused codes, and new ones start above %d."
+                .formatted(report.version(), report.retired(), report.size());
     if (report.retired() > 0) {
       codes +=
           " If you load the lost values again, any that were erased come back under new codes, so then repeat the erasures.";

@@ -36,7 +36,10 @@ final class CatalogPlants {
           new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",
-              new Edit("server.catalog.CommandEffects", "state.stopAll(halt.reason());", "{}")),
+              new Edit(
+                  "server.catalog.CommandEffects",
+                  "state.stopAll(halt.reason(), halt.sparesCopies());",
+                  "{}")),
           new Plant(
               "a resume below a code that a node has seen is taken",
               new Edit("server.catalog.LostHistory", "after < highestSeen", "false"),

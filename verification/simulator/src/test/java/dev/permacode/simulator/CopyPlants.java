@@ -20,6 +20,20 @@ final class CopyPlants {
               "test StandbyTest aHeldOriginalHasNoLatestVersionOnceItIsTakenOver",
               new Edit("server.leader.Leader", "witness.requireTakeoversHeeded();", "")),
           new Plant(
+              "a word on one dictionary's codes vouches for a copy",
+              "test StandbyTest aWordAboveSomeCodeOfAnotherDictionaryStillStopsIt",
+              new Edit(
+                  "server.leader.Resumptions",
+                  "sparesCopies = request.nothingLost()",
+                  "sparesCopies = true")),
+          new Plant(
+              "a drop keeps a tie's code as a given one",
+              "test StandbyTest switchesWithNoNewStringRetireNoCode",
+              new Edit(
+                  "server.catalog.CommandEffects",
+                  "Closure::highestGiven",
+                  "Closure::highestCode")),
+          new Plant(
               "a copy is resumed beside its original",
               "test GrowthTest aCopyGivesNoCodeBesideItsOriginal",
               new Edit(

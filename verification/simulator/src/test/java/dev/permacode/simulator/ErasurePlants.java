@@ -5,7 +5,6 @@ import java.util.List;
 
 /** Bugs in erasures' lists, in leases, and in what a failed change is said to have done. */
 final class ErasurePlants {
-  private static final String KEEPER = "server.leader.ErasureKeeper";
   private static final String LEASES = "server.lease.Leases";
 
   static final List<Plant> ALL =
@@ -30,7 +29,11 @@ final class ErasurePlants {
           new Plant(
               "a list erases any string that has its code",
               "test LostErasuresTest aListHitsNoOtherStringThatHasItsCode",
-              new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "true")),
+              new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "true"),
+              new Edit(
+                  "server.leader.ListedStrings",
+                  "Arrays.stream(list.fingerprints())",
+                  "byFingerprint.keySet().stream().mapToLong(it -> it)")),
           new Plant(
               "a list is committed with none of its strings",
               new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "false")),
@@ -45,11 +48,12 @@ final class ErasurePlants {
           new Plant(
               "a new witness gets no lists",
               "test LostErasuresTest aNewWitnessGetsEveryListFromTheCatalog",
-              new Edit(KEEPER, "writeLists(spec, listing);", "")),
+              new Edit("server.leader.ErasureKeeper", "writeLists(spec, listing);", "")),
           new Plant(
               "a lacked list is forgotten while the witness is down",
               "test StoppedDecodesTest andARestartWhileTheWitnessIsDown",
-              new Edit(KEEPER, "lists.addAll(catalog.lackedLists(spec.id()));", "")),
+              new Edit(
+                  "server.leader.ListGaps", "lists.addAll(catalog.lackedLists(spec.id()));", "")),
           new Plant(
               "an erased id in a spelling of its own gets a second code",
               "test LostErasuresTest anIdInASpellingOfItsOwnKeepsItsCodeIfAnotherHistoryErasedIt",
@@ -72,7 +76,7 @@ final class ErasurePlants {
               "a plain erasure passes for the same values' deferred one",
               "test PurgeDeadlinesTest aPlainErasureOfTheSameValueRemovesAllThatWait",
               new Edit(
-                  KEEPER,
+                  "server.leader.EraseRequests",
                   "long id = list.digest() | 1;",
                   "long id = Digests.fold(0, list.codes()) | 1;")),
           new Plant(
@@ -89,7 +93,7 @@ final class ErasurePlants {
               "a leader renews a lease without a majority",
               "test LeasesTest aLeaderThatIsCutOffRenewsNoLease",
               new Edit(
-                  KEEPER,
+                  "server.leader.DecodeLeases",
                   "office.barrier(); Optional<ListWatch.Look> look",
                   "Optional<ListWatch.Look> look")),
           new Plant(

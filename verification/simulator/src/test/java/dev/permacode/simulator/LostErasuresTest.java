@@ -7,6 +7,8 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Lease;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -16,16 +18,20 @@ import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -218,6 +224,36 @@ class LostErasuresTest extends OperatedCluster {
         .containsExactly(null, "cy");
     scene.world.runFor(A_WHILE);
     assertThat(isOnAnyDisk(PERSON)).isFalse();
+  }
+
+  @Test
+  void manyErasuresShareOneSearchOfTheLostCodes() {
+    List<Drive.Image> old = scene.copyDisks();
+    call(it -> loadMany(it, IDS, "lost", 500));
+    backUp(IDS);
+    restore(old);
+    call(it -> it.resume(IDS, 1000));
+    call(it -> loadMany(it, IDS, "lost", 5));
+    IntStream.range(0, 5).forEach(it -> erase("lost-" + it));
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    AtomicLong asked = new AtomicLong();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (request instanceof NodeRequest.Fingerprint it) {
+              asked.addAndGet(it.positions().length);
+            }
+          }
+        });
+
+    call(it -> it.resume(IDS, 2000));
+    assertThat(asked.get()).isBetween(500L, 1100L);
+    Collection<@Nullable String> values =
+        call(it -> contentsOf(it.dictionary(IDS).latest())).values();
+    assertThat(values).filteredOn(Objects::isNull).hasSize(5);
+    assertThat(values).doesNotContain("lost-0", "lost-4").contains("lost-5");
   }
 
   @Test

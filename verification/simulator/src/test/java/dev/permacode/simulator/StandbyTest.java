@@ -16,17 +16,21 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.records.WitnessRecord;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.store.LocalFile;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A second cluster on the same witness, whose restore catches up until it is promoted. */
 class StandbyTest extends OperatedCluster {
@@ -189,6 +193,94 @@ class StandbyTest extends OperatedCluster {
     load(IDS, "cherry");
     catchUp(standby);
     assertThat(standby.call(StandbyTest::contents)).isEqualTo(call(StandbyTest::contents));
+  }
+
+  /** The standby has the records of "banana" and of the erasure, and none of their effects. */
+  private Scene.Client loseRegionAndWitnessInACatchUp() {
+    load(IDS, "apple");
+    load(IDS, SECRET);
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    load(IDS, "banana");
+    erase(SECRET);
+    backUp(IDS);
+    load(IDS, "never backed up");
+    standby.call(it -> restoreOnlyRecords(it, IDS));
+    loseRegionAndWitness();
+    return standby;
+  }
+
+  private void loseRegionAndWitness() {
+    IntStream.range(0, 4).forEach(it -> scene.host(it).losePower());
+    cluster.witness.files().clear();
+    scene.world.runFor(A_WHILE);
+  }
+
+  @Test
+  void oneThatLosesTheWitnessInACatchUpFinishesItAndIsPromoted() {
+    Scene.Client standby = loseRegionAndWitnessInACatchUp();
+    assertThat(standby.call(Permacode::resumeAllToEraseAgain).get(IDS).version()).isEqualTo(2);
+    assertThat(standby.call(StandbyTest::contents)).hasSize(2).containsEntry(2L, null);
+    assertRefused(standby, it -> it.resume(IDS, 100), "being restored");
+
+    standby.call(it -> restoreBackup(it, IDS));
+    assertRefused(standby, it -> load(it, IDS, "too early"), "held");
+    standby.call(it -> it.resume(IDS, 100));
+    assertThat(standby.<Long>call(it -> load(it, IDS, "promoted"))).isEqualTo(101);
+    assertThat(standby.call(StandbyTest::contents).values())
+        .containsExactly("apple", null, "banana", "promoted");
+    assertThat(lists()).hasSize(1);
+  }
+
+  @Test
+  void withTheBackupLostTooItIsRestoredFromItsOwn(@TempDir Path other) {
+    Scene.Client standby = loseRegionAndWitnessInACatchUp();
+    standby.call(Permacode::resumeAllToEraseAgain);
+    backup = other;
+    standby.call(it -> BackupRun.backUp(it, IDS, new LocalFile(backup), Watcher.NONE));
+    standby.call(it -> it.drop(IDS));
+    standby.call(it -> restoreBackup(it, IDS));
+
+    assertRefused(standby, StandbyTest::contents, "erasure");
+    assertRefused(standby, it -> it.resume(IDS), "up to 3");
+    assertRefused(standby, it -> it.resume(IDS, 100), "--erase-again");
+    standby.call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(100), false));
+    assertThat(standby.<Long>call(it -> load(it, IDS, "promoted"))).isEqualTo(101);
+  }
+
+  @Test
+  void aWordAboveSomeCodeOfAnotherDictionaryStillStopsIt() {
+    load(IDS, "apple");
+    backUp(IDS);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    create("other");
+    cluster.witness.files().clear();
+    call(it -> it.resume("other", 5));
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+  }
+
+  @Test
+  void switchesWithNoNewStringRetireNoCode() {
+    load(IDS, "apple");
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    Scene.Client serving = scene.new Client();
+    for (int round = 0; round < 4; round++) {
+      serving.call(
+          it -> {
+            it.hold(IDS);
+            return BackupRun.backUp(it, IDS, new LocalFile(backup), Watcher.NONE);
+          });
+      standby.call(it -> restoreBackup(it, IDS));
+      standby.call(it -> it.resume(IDS));
+      assertRefused(serving, it -> it.resume(IDS), "Another cluster has gone on");
+      serving.call(it -> it.drop(IDS));
+      Scene.Client next = standby;
+      standby = serving;
+      serving = next;
+    }
+    assertThat(serving.<Long>call(it -> load(it, IDS, "banana"))).isEqualTo(2);
   }
 
   @Test

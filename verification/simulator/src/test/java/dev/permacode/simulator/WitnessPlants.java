@@ -107,7 +107,7 @@ final class WitnessPlants {
               "test WitnessTest theWordOnOneDictionaryDoesNotVouchForAnother",
               new Edit(
                   "server.leader.Resumptions",
-                  "office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED));",
+                  "office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED, sparesCopies));",
                   "")),
           new Plant(
               "more alters make another history's rule an old one",

@@ -115,7 +115,18 @@ public record Cluster(
 
   /** Runs a client command. Each argument is one word, or a list of them. */
   public JsonNode run(Object... arguments) throws IOException {
-    List<String> command = new ArrayList<>(List.of(launcher.toString()));
+    return runUnder(List.of(), arguments);
+  }
+
+  /** The same in a process of its own, whose heap can't grow beyond so many megabytes. */
+  public JsonNode runInHeap(int megabytes, Object... arguments) throws IOException {
+    String heap = "PERMACODE_JAVA_OPTS=-Xmx%dm -Xmn%dm".formatted(megabytes, megabytes / 4);
+    return runUnder(List.of("env", "PERMACODE_LOCAL=1", heap), arguments);
+  }
+
+  private JsonNode runUnder(List<String> wrapper, Object... arguments) throws IOException {
+    List<String> command = new ArrayList<>(wrapper);
+    command.add(launcher.toString());
     Stream.of(arguments)
         .<Object>flatMap(word -> word instanceof List<?> list ? list.stream() : Stream.of(word))
         .forEach(word -> command.add(word.toString()));

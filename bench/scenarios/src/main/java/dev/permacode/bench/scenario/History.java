@@ -1,6 +1,7 @@
 package dev.permacode.bench.scenario;
 
 import dev.permacode.bench.BenchException;
+import dev.permacode.bench.data.Input;
 import dev.permacode.bench.lab.Cluster;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
@@ -10,6 +11,8 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +42,12 @@ public final class History extends Scenario {
   @Option(names = "--loads", description = "Of 1,000 rows, before and after. Default: 200.")
   private int loads = 200;
 
+  @Option(
+      names = "--backup-heap",
+      paramLabel = "<MB>",
+      description = "End with backups, an erasure and a restore, whose commands have this heap.")
+  private int backupHeap;
+
   @Override
   String run(Lab lab, Report report) throws IOException {
     Map<String, Double> young = measure("young", lab, report);
@@ -54,6 +63,9 @@ public final class History extends Scenario {
                 })
             .figures());
     Map<String, Double> aged = measure("aged", lab, report);
+    if (backupHeap > 0) {
+      backUpAndRestore(lab, report);
+    }
     return young.keySet().stream()
         .map(
             name ->
@@ -86,6 +98,23 @@ public final class History extends Scenario {
     }
     found.put("restart", Figures.median(restarts).get(Figures.WALL));
     return found;
+  }
+
+  /** The backup after an erasure reads all of the earlier one's lists. */
+  private void backUpAndRestore(Lab lab, Report report) throws IOException {
+    String name = Lab.DICTIONARY;
+    Path backup = Files.createDirectories(lab.subfolder("backups")).resolve(name);
+    report.add("full backup", inHeap(lab, "backup", name, "--to", backup));
+    Input erased = lab.write("erased", lab.traffic().distinct(0, 10));
+    lab.cluster().run("erase", name, erased.folder(), "--confirm", name, "--purge-within", "30d");
+    report.add("backup after an erasure", inHeap(lab, "backup", name, "--to", backup));
+    lab.cluster().run("drop", name, "--confirm", name);
+    report.add("restore", inHeap(lab, "restore", name, "--from", backup));
+    lab.cluster().run("verify", name);
+  }
+
+  private Figures inHeap(Lab lab, Object... words) throws IOException {
+    return lab.measure(() -> lab.cluster().runInHeap(backupHeap, words)).figures();
   }
 
   /** By a new client, which must first learn of the version that each code is in. */

@@ -60,11 +60,23 @@ public final class AuditLog implements AutoCloseable {
   /** For a request that the caller's role or limits don't allow. */
   public void noteDenied(Caller caller, Request<?> request) {
     Request<?> inner = request instanceof NodeRequest.Forward<?> it ? it.request() : request;
-    if (inner instanceof CatalogRequest<?> change) {
-      lineOf(caller, change)
-          .map(it -> it.then(AdminChanges.failure(PermacodeException.Kind.DENIED, false)))
-          .ifPresent(log);
-    }
+    Optional<AuditLine> asked =
+        switch (inner) {
+          case CatalogRequest.ReadRecords it -> lineOfRead("backup", caller, it.dictionary());
+          case NodeRequest.Salvage it -> lineOfRead("backup", caller, it.dictionary());
+          case NodeRequest.Decode it when it.isExport() ->
+              lineOfRead("export", caller, it.dictionary());
+          case CatalogRequest<?> change -> lineOf(caller, change);
+          default -> Optional.empty();
+        };
+    asked
+        .map(it -> it.then(AdminChanges.failure(PermacodeException.Kind.DENIED, false)))
+        .ifPresent(log);
+  }
+
+  private Optional<AuditLine> lineOfRead(String action, Caller caller, long dictionary) {
+    return Optional.of(
+        subjectOf(new ReadTallies.Reader(action, credentialOf(caller), "", dictionary)));
   }
 
   private Reply duringChange(Caller caller, CatalogRequest<?> request, Supplier<Reply> answer) {

@@ -77,9 +77,12 @@ final class CatalogState {
         topology.layout(dictionary).spec().origin(), _ -> new TreeSet<>());
   }
 
-  void stopAll(String evidence) {
+  void stopAll(String evidence, boolean sparesCopies) {
     logs.forEach(
-        (id, log) ->
-            log.state = log.state.stop(log.state.closure().orElse(new Closure(id, evidence, 0))));
+        (id, log) -> {
+          if (!sparesCopies || !log.state.isUnresumedRestore()) {
+            log.state = log.state.stop(log.state.closure().orElse(new Closure(id, evidence, 0)));
+          }
+        });
   }
 }

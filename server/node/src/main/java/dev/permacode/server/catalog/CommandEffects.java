@@ -65,7 +65,7 @@ final class CommandEffects {
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
       case Command.Witness adopted -> state.witness = adopted.identity();
       case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
-      case Command.Halt halt -> state.stopAll(halt.reason());
+      case Command.Halt halt -> state.stopAll(halt.reason(), halt.sparesCopies());
       case Command.Close close ->
           close.closures().stream().filter(it -> catalog.has(it.dictionary())).forEach(this::close);
       case Command.RuleLost lost -> noteLostRule(lost);
@@ -178,7 +178,7 @@ final class CommandEffects {
     DictionarySpec spec = state.topology.layout(id).spec();
     long highestLost =
         Math.max(
-            drop.highestLost(), catalog.state(id).closure().map(Closure::highestCode).orElse(0L));
+            drop.highestLost(), catalog.state(id).closure().map(Closure::highestGiven).orElse(0L));
     long highest = Math.max(catalog.head(id).size(), highestLost);
     if (catalog.isAtLevel(6)) {
       state
@@ -307,7 +307,7 @@ final class CommandEffects {
               .closure()
               .map(
                   old ->
-                      old.highestCode() > closure.highestCode()
+                      !closure.covers(old)
                           ? old
                           : closure
                               .withLostRule(old.lostRule())

@@ -191,7 +191,7 @@ final class Snapshots {
                 state.notedLists.put(
                     it.origin(), new TreeSet<>(Arrays.stream(it.lists()).boxed().toList())));
     if (!saved.halted().isEmpty()) {
-      state.stopAll(saved.halted());
+      state.stopAll(saved.halted(), false);
     }
   }
 

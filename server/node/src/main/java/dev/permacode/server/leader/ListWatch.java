@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * The leader's listings of the witness's erasures. One runs at a time, and all who wait share it.
  */
 final class ListWatch {
+  /** For a request that can't go on without a listing. */
+  static final Duration LONG_PATIENCE = Duration.ofMillis(1500);
+
   /**
    * @param isTheClusters false for a witness that is missing, whose listing proves nothing
    */

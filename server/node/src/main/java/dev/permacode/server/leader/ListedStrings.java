@@ -42,6 +42,9 @@ final class ListedStrings {
   private static final int REQUESTS_AT_ONCE = 16;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** A string that has the fingerprint of an erased one. */
+  private record Hit(long position, long code) {}
+
   private final Office office;
   private final Pulses pulses;
   private final long dictionary;
@@ -73,15 +76,18 @@ final class ListedStrings {
   }
 
   /**
-   * Of the list's strings that this history has: under the same codes, or under ones that the
-   * list's history had retired.
+   * Gives, for each of these lists, the places of its strings that this history has: under the same
+   * codes, or under ones that the list's history had retired. Each retired range is read only once.
    */
-  ErasedPlaces placesOf(ErasureList list) {
-    ErasedValues erased = ErasedValues.NONE.plus(List.of(list));
+  Function<ErasureList, ErasedPlaces> placesOf(List<ErasureList> lists) {
+    ErasedValues erased = ErasedValues.NONE.plus(lists);
     Lineage history = office.catalog.lineage(dictionary);
-    LongStream.Builder found = LongStream.builder();
-    erasedAmong(positionsOf(list.codes()), erased).forEach(found);
-    for (ErasureList.Retired range : list.retired()) {
+    Map<Long, List<Hit>> byFingerprint = new HashMap<>();
+    long[] codes =
+        lists.stream().flatMapToLong(it -> Arrays.stream(it.codes())).sorted().distinct().toArray();
+    findAmong(positionsOf(codes), erased, byFingerprint);
+    for (ErasureList.Retired range :
+        lists.stream().flatMap(it -> it.retired().stream()).distinct().toList()) {
       long end = Math.min(range.upTo(), at.size());
       // An imported string's position may be below its code.
       Lineage.Import cut = history.importOf(range.after() + 1);
@@ -91,11 +97,24 @@ final class ListedStrings {
             LongStream.iterate(first, it -> it <= end, it -> positionAbove(history, it))
                 .limit(CODES_AT_A_TIME)
                 .toArray();
-        erasedAmong(some, erased).forEach(found);
+        findAmong(some, erased, byFingerprint);
         first = positionAbove(history, some[some.length - 1]);
       }
     }
-    long[] positions = found.build().sorted().distinct().toArray();
+    return list -> placesAmong(byFingerprint, list);
+  }
+
+  private ErasedPlaces placesAmong(Map<Long, List<Hit>> byFingerprint, ErasureList list) {
+    ErasedValues own = ErasedValues.NONE.plus(List.of(list));
+    long[] positions =
+        Arrays.stream(list.fingerprints())
+            .mapToObj(it -> byFingerprint.getOrDefault(it, List.of()))
+            .flatMap(List::stream)
+            .filter(it -> own.mayHave(it.code))
+            .mapToLong(Hit::position)
+            .sorted()
+            .distinct()
+            .toArray();
     return new ErasedPlaces(shardsOf(positions, false), positions).withTerm(list.term());
   }
 
@@ -110,13 +129,16 @@ final class ListedStrings {
     return next;
   }
 
-  private LongStream erasedAmong(long[] positions, ErasedValues erased) {
+  private void findAmong(long[] positions, ErasedValues erased, Map<Long, List<Hit>> hits) {
     Reply.Fingerprints found =
         fingerprintsOf(new ErasedPlaces(shardsOf(positions, false), positions));
     long[] fingerprints = found.fingerprints();
-    return IntStream.range(0, positions.length)
-        .filter(row -> erased.mayHave(found.codes()[row]) && erased.has(fingerprints[row]))
-        .mapToLong(row -> positions[row]);
+    for (int row = 0; row < positions.length; row++) {
+      if (erased.has(fingerprints[row])) {
+        hits.computeIfAbsent(fingerprints[row], _ -> new ArrayList<>(1))
+            .add(new Hit(positions[row], found.codes()[row]));
+      }
+    }
   }
 
   /** In rising order, of those rising codes that are in use. */

@@ -112,11 +112,7 @@ final class Resumptions {
       if (!lostRules.isEmpty() && !request.oldRule()) {
         throw LostHistory.ruleRefusal(request.name(), lostRules, catalog.alteredRule(dictionary));
       }
-      if (lacksUnlistedErasure && !request.eraseAgain()) {
-        throw PermacodeException.invalid(
-            "'%s' lacks an erasure that has no list in the witness, so its values would be back. Either an earlier release made it, or the witness has lost the list. To go on, add --erase-again, and then repeat that erasure."
-                .formatted(request.name()));
-      }
+      requireWordOnErasures(request, lacksUnlistedErasure);
       requireEveryShard(layout, before.head());
       long token =
           Digests.fold(
@@ -130,8 +126,7 @@ final class Resumptions {
         return Reply.Resumed.askAgainWith(token).about(layout.spec(), before);
       }
       if (witnessIsMissing) {
-        office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED));
-        office.propose(new Command.Witness(0));
+        giveUpWitness(request);
       }
       Position at = office.consensus.committed();
       office.propose(
@@ -163,6 +158,53 @@ final class Resumptions {
     }
     List<Lineage.Resumption> all = catalog.lineage(dictionary).resumptions();
     return Reply.Resumed.as(catalog.version(dictionary, all.getLast().version()));
+  }
+
+  private static void requireWordOnErasures(CatalogRequest.Resume request, boolean lacksUnlisted) {
+    if (lacksUnlisted && !request.eraseAgain()) {
+      throw PermacodeException.invalid(
+          "'%s' lacks an erasure that has no list in the witness, so its values would be back. Either an earlier release made it, or the witness has lost the list. To go on, add --erase-again, and then repeat that erasure."
+              .formatted(request.name()));
+    }
+  }
+
+  private void giveUpWitness(CatalogRequest.Resume request) {
+    boolean sparesCopies = request.nothingLost() && catalog.topology().level() >= 6;
+    office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED, sparesCopies));
+    office.propose(new Command.Witness(0));
+  }
+
+  /** Whether the word is for {@link #keepCopy}. One that is being filled can take no version. */
+  boolean keepsCopy(long dictionary, CatalogRequest.Resume request) {
+    DictionaryState state = catalog.state(dictionary);
+    return request.nothingLost()
+        && catalog.topology().level() >= 6
+        && state.isUnresumedRestore()
+        && (!state.isStopped() || state.isRestoring());
+  }
+
+  /**
+   * Gives up a missing witness for an unresumed restore, which gets no version and so can still
+   * catch up. It gives no codes, so only the resume that ends its hold answers for its original's.
+   */
+  Reply.Resumed keepCopy(
+      DictionarySpec spec,
+      CatalogRequest.Resume request,
+      boolean witnessIsMissing,
+      boolean lacksUnlistedErasure) {
+    pulses.sightings.refuseIfChangesAreLost();
+    requireWordOnErasures(request, lacksUnlistedErasure);
+    if (witnessIsMissing) {
+      LostHistory.requireRightToGiveUp("the missing witness", request);
+    }
+    long token = Digests.fold(office.era, spec.id(), witnessIsMissing ? catalog.witness() : 0);
+    if (request.token() != token) {
+      return Reply.Resumed.askAgainWith(token);
+    } else if (witnessIsMissing) {
+      giveUpWitness(request);
+    }
+    Head head = catalog.head(spec.id());
+    return Reply.Resumed.as(newest(spec, catalog.state(spec.id()).lastWhole().orElse(head)));
   }
 
   /** All at once, since one alter can bring back only one. None if it has that one now. */

@@ -136,7 +136,7 @@ final class Sightings {
         && catalog
             .state(version.dictionary())
             .closure()
-            .filter(closure -> closure.highestCode() >= version.head().size())
+            .filter(closure -> closure.highestGiven() >= version.head().size())
             .isEmpty();
   }
 

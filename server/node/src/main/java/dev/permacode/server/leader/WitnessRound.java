@@ -395,7 +395,7 @@ final class WitnessRound {
       if (lost.head().version() > 0
           && !catalog.knows(heir, lost.head().toHead())
           && !catalog.lineage(heir).isResumedAfter(size)
-          && catalog.state(heir).closure().filter(it -> it.highestCode() >= size).isEmpty()) {
+          && catalog.state(heir).closure().filter(it -> it.highestGiven() >= size).isEmpty()) {
         String evidence =
             evidenceOf(lost)
                 + (heir == lost.dictionary()

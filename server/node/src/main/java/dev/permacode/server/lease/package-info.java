@@ -4,7 +4,7 @@
  *
  * <p>A dictionary's lease is fresh, due for renewal or over. Start at {@link
  * dev.permacode.server.lease.Leases}. {@link dev.permacode.server.lease.HiddenStrings} applies the
- * erasure lists that a lease names. The leader's side is {@code leader.ErasureKeeper} and {@code
+ * erasure lists that a lease names. The leader's side is {@code leader.DecodeLeases} and {@code
  * leader.LeaseEnds}.
  */
 package dev.permacode.server.lease;

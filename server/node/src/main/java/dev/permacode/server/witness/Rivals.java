@@ -66,15 +66,16 @@ public final class Rivals {
       return !theirs.isDropped() && Standing.isResumedApart(theirs, own);
     }
 
-    Closure stop() {
+    Closure stop(boolean mayUseFormatSix) {
       // The catalog takes no stop for a code that it has been resumed after.
       boolean isTie = own.isResumedAfter(size());
       return new Closure(
-          spec.id(),
-          "Another cluster has gone on with the same dictionary, as '%s', up to code %d (see %s in the witness). Only one of the two can take loads, so a resume here stops that one."
-                  .formatted(theirs.name(), size(), file)
-              + (isTie ? " Both were resumed after that code, so it needs a higher one." : ""),
-          isTie ? size() + 1 : size());
+              spec.id(),
+              "Another cluster has gone on with the same dictionary, as '%s', up to code %d (see %s in the witness). Only one of the two can take loads, so a resume here stops that one."
+                      .formatted(theirs.name(), size(), file)
+                  + (isTie ? " Both were resumed after that code, so it needs a higher one." : ""),
+              isTie ? size() + 1 : size())
+          .breakingATie(isTie && mayUseFormatSix);
     }
 
     Optional<Fork> fork() {
@@ -121,14 +122,10 @@ public final class Rivals {
   public List<Closure> newStops() {
     return all().stream()
         .filter(Rival::hasTakenOver)
-        .map(Rival::stop)
+        .map(it -> it.stop(catalog.topology().level() >= 6))
         .filter(
             stop ->
-                catalog
-                    .state(stop.dictionary())
-                    .closure()
-                    .filter(it -> it.highestCode() >= stop.highestCode())
-                    .isEmpty())
+                catalog.state(stop.dictionary()).closure().filter(it -> it.covers(stop)).isEmpty())
         .toList();
   }
 

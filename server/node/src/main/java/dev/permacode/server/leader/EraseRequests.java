@@ -1,0 +1,171 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.LoadState;
+import dev.permacode.records.Command;
+import dev.permacode.records.ErasedPlaces;
+import dev.permacode.records.ErasureList;
+import dev.permacode.records.PurgeTerm;
+import dev.permacode.records.StoredHead;
+import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.ErasedIds;
+import dev.permacode.server.witness.ErasureFiles;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/** Carries out an admin's erasure: first its list in the witness, and then its version. */
+final class EraseRequests {
+  /** How often {@link #idOf} may have passed on to another id. */
+  private static final int MOST_IDS_OF_A_LIST = 64;
+
+  /** The lists that a request is carrying out, in its credential's name. */
+  final Set<Long> beingErased = ConcurrentHashMap.newKeySet();
+
+  /** Whether such a request has failed, and so may have left its list. */
+  volatile boolean hasLeftWork;
+
+  private final Office office;
+  private final Catalog catalog;
+  private final Pulses pulses;
+  private final WitnessKeeper witness;
+  private final ErasureFiles files;
+  private final ListWatch watch;
+  private final SharedWork<LoadState> erasing;
+
+  EraseRequests(
+      Office office, Pulses pulses, WitnessKeeper witness, ErasureFiles files, ListWatch watch) {
+    this.office = office;
+    this.catalog = office.catalog;
+    this.pulses = pulses;
+    this.witness = witness;
+    this.files = files;
+    this.watch = watch;
+    this.erasing = new SharedWork<>(office.scheduler);
+  }
+
+  /** Returns once it is committed. */
+  LoadState erase(CatalogRequest.Erase request) {
+    refuseUnlessErasable(request);
+    long within = request.purgeWithinMillis();
+    PurgeTerm term = new PurgeTerm(within, office.scheduler.now().toEpochMilli() + within);
+    ErasedPlaces places =
+        new ErasedPlaces(request.shards(), request.positions())
+            .withTerm(Optional.of(term).filter(_ -> within > 0));
+
+    return erasing.await(
+        List.of(
+            request.dictionary(),
+            request.at(),
+            Digests.fold(places.digest(), request.absent()),
+            within),
+        () -> erase(request, places),
+        PermacodeException.unavailable("The erasure is still being written down.").afterChange());
+  }
+
+  private LoadState erase(CatalogRequest.Erase request, ErasedPlaces unnamed) {
+    long dictionary = request.dictionary();
+    ErasureList list =
+        new ListedStrings(office, pulses, dictionary, request.at())
+            .listOf(unnamed)
+            .withAbsent(request.absent());
+    ErasedPlaces places = unnamed.ofList(idOf(dictionary, list, unnamed));
+    if (catalog.erasedBy(dictionary, places.list()).isEmpty()) {
+      ShardRoom.requireRoomToErase(catalog.topology(), dictionary, pulses);
+    }
+    // Again, since that may have taken long, and there is no way back from the list.
+    refuseUnlessErasable(request);
+    beingErased.add(places.list());
+    try {
+      return Proposed.get(() -> listAndCommit(request, list, places));
+    } catch (PermacodeException e) {
+      hasLeftWork = true;
+      throw e;
+    } finally {
+      beingErased.remove(places.list());
+    }
+  }
+
+  private LoadState listAndCommit(
+      CatalogRequest.Erase request, ErasureList list, ErasedPlaces places) {
+    long origin = catalog.topology().layout(request.dictionary()).spec().origin();
+    files.add(origin, places.list(), list);
+    ListWatch.Look look = watch.afresh();
+    if (!look.isTheClusters() || !look.listing().lists(origin).contains(places.list())) {
+      throw witness.whyLoadsWait();
+    }
+    return commit(request.dictionary(), request.at(), places, request.credential());
+  }
+
+  private void refuseUnlessErasable(CatalogRequest.Erase request) {
+    long dictionary = request.dictionary();
+    requireCurrentCatalog(dictionary);
+    // It throws for one that has been dropped, which no version is in either.
+    String name = catalog.topology().layout(dictionary).spec().name();
+    if (catalog.state(dictionary).isUnresumedRestore()) {
+      throw new PermacodeException(
+          PermacodeException.Kind.HALTED,
+          "'%1$s' is a restore that has not been resumed. Erase from its original, and this copy hides the values too. Or first run 'permacode resume %1$s'."
+              .formatted(name));
+    } else if (!catalog.knows(dictionary, request.at())) {
+      throw request.at().notInThisHistory();
+    }
+    new ErasedIds(catalog, dictionary).requireNoStraysSince(request.at().version());
+  }
+
+  /**
+   * The witness may show that the catalog is an old one, or that another cluster has taken over.
+   */
+  void requireCurrentCatalog(long dictionary) {
+    office.barrier();
+    boolean lacksWitness = witness.checkIfMissing();
+    catalog.refuseIfClosed(dictionary);
+    if (lacksWitness) {
+      throw witness.whyLoadsWait();
+    }
+  }
+
+  /**
+   * Its digest, unless another history's like list was committed here before all of its codes were
+   * given.
+   */
+  private long idOf(long dictionary, ErasureList list, ErasedPlaces places) {
+    long id = list.digest() | 1;
+    while (catalog
+        .erasedBy(dictionary, id)
+        .filter(it -> it.digest() != places.digest())
+        .isPresent()) {
+      id = Digests.mix(id) | 1;
+    }
+    return id;
+  }
+
+  LoadState commit(long dictionary, Head at, ErasedPlaces places, String credential) {
+    Command.Erase command =
+        new Command.Erase(
+            dictionary,
+            StoredHead.of(at),
+            places,
+            office.era,
+            office.scheduler.now().toEpochMilli(),
+            credential,
+            false);
+    office.turn(dictionary).run(() -> office.await(office.submitInThisTerm(command)));
+    pulses.hurry();
+    witness.hurry();
+    catalog.refuseIfClosed(dictionary);
+    return catalog.committed(dictionary, places.loadId()).orElseThrow(at::notInThisHistory);
+  }
+
+  /** Whether {@link #idOf} may have given the list this id. */
+  static boolean isNamedBy(long id, ErasureList list) {
+    return LongStream.iterate(list.digest() | 1, it -> Digests.mix(it) | 1)
+        .limit(MOST_IDS_OF_A_LIST)
+        .anyMatch(it -> it == id);
+  }
+}

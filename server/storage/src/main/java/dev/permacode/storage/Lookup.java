@@ -1,7 +1,6 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.strings.Codes;
-import dev.permacode.core.strings.IndexPairs;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.cache.Cache;
@@ -38,11 +37,7 @@ final class Lookup {
   }
 
   /** The matches {@code from} to {@code to}, which are from one run and in its order. */
-  private record Group(Ranks ranks, IndexRun run, int from, int to) {
-    Group part(int first, int end) {
-      return new Group(ranks, run, first, end);
-    }
-  }
+  private record Group(Ranks ranks, IndexRun run, int from, int to) {}
 
   /** Pairs of a fingerprint and a key, which the search fills in. Those of a probe are sorted. */
   final Pairs wanted = new Pairs();
@@ -55,7 +50,6 @@ final class Lookup {
 
   private final int shards;
   private final Cache cache;
-  private final boolean outgrownCache;
 
   private final IndexRun.Copy copy;
   private final RunReader index;
@@ -68,7 +62,6 @@ final class Lookup {
     this.shards = holdings.spec().shards();
     this.cache = holdings.cache();
 
-    this.outgrownCache = holdings.indexes().hasOutgrownCache();
     this.copy = copy;
     this.index = new RunReader(copy, held);
     this.stored =
@@ -76,7 +69,7 @@ final class Lookup {
             holdings.spec(),
             hash,
             copy == IndexRun.Copy.FIRST ? Slab::open : Slab::openAgain,
-            outgrownCache);
+            holdings.indexes().hasOutgrownCache());
     this.levels = new LevelSearch(this, shards);
   }
 
@@ -167,9 +160,6 @@ final class Lookup {
   }
 
   void compareMatches(OpenBlock strings, long[] hashes, Outcome outcome) {
-    if (!outgrownCache) {
-      groups.replaceAll(group -> compareWhileCached(group, strings, outcome));
-    }
     for (Group group : groups) {
       if (group.run.isExact()) {
         wantRanks(group);
@@ -185,39 +175,6 @@ final class Lookup {
         compareCells(group, strings, hashes, outcome);
       }
     }
-  }
-
-  /**
-   * Compares scattered matches a few at a time, so that their waits for memory overlap. Returns the
-   * matches that are left, whose reads should be planned together.
-   */
-  private Group compareWhileCached(Group group, OpenBlock strings, Outcome outcome) {
-    int count = group.to - group.from;
-    if (!group.run.isExact()
-        || count < IndexPairs.MOST
-        || rankOf(group, group.to - 1) - rankOf(group, group.from) < (long) count * NEAR_RANKS
-        || rankOf(group, group.to - 1) >= group.ranks.count()) {
-      return group;
-    }
-    int next = group.from;
-    while (next < group.to) {
-      Group few = group.part(next, Math.min(group.to, next + IndexPairs.MOST));
-      if (!prefetches(few, SlabReader::wantOffset) || !prefetches(few, SlabReader::wantString)) {
-        break;
-      }
-      compareRanks(few, strings, outcome);
-      next = few.to;
-    }
-    return group.part(next, group.to);
-  }
-
-  /** Returns whether the cache has those bytes of all the matches. It reads no disk. */
-  private boolean prefetches(Group group, StringSearch.Bytes bytes) {
-    for (int match = group.from; match < group.to; match++) {
-      stored.want(group.ranks, rankOf(group, match), bytes, ranges);
-    }
-    ranges.prefetch();
-    return cache.hasAll(ranges);
   }
 
   private void wantRanks(Group group) {

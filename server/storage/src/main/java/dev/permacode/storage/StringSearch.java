@@ -30,11 +30,6 @@ final class StringSearch {
   /** The first guess between two fences is off by more than this once in 10,000 times. */
   private static final int GUESS_ERROR = 32;
 
-  /** Chooses among the bytes that a stored string is read from. */
-  interface Bytes {
-    void want(SlabReader reader, int ordinal, Ranges ranges);
-  }
-
   private final int shards;
   private final KeyedHash hash;
   private final Function<Slab, Slab.Opened> opener;
@@ -64,16 +59,6 @@ final class StringSearch {
       } catch (IndexOutOfBoundsException e) {
         throw at.slab().markChanged();
       }
-    }
-  }
-
-  /** Adds some of the bytes that {@link #compare} needs for the string of a rank. */
-  void want(Ranks ranks, long rank, Bytes bytes, Ranges ranges) {
-    Ranks.Place at = enter(ranks, rank);
-    try {
-      bytes.want(readerOf(at.slab()), at.ordinalOf(rank), ranges);
-    } catch (IndexOutOfBoundsException e) {
-      throw at.slab().markChanged();
     }
   }
 

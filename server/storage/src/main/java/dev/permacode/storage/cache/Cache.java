@@ -157,18 +157,6 @@ public final class Cache {
     readStep(steps.getFirst());
   }
 
-  /** Whether a load's {@link #fetch} would have nothing to read. It clears the list. */
-  public boolean hasAll(Ranges ranges) {
-    boolean all = true;
-    for (int i = 0; all && i < ranges.count(); i++) {
-      for (long key = ranges.firstKey(i), last = ranges.lastKey(i); key <= last; key++) {
-        all &= pages.use(key, Tier.ASKED);
-      }
-    }
-    ranges.clear();
-    return all;
-  }
-
   private static List<List<PageRead>> inSteps(List<PageRead> reads, int pagesInEach) {
     List<List<PageRead>> steps = new ArrayList<>();
     for (int from = 0, to = 0; from < reads.size(); from = to) {

@@ -22,15 +22,13 @@ final class BlockHeader {
 
   BlockHeader(byte[] bytes, int start) {
     ByteReader in = new ByteReader(bytes, start, bytes.length);
-    int flagged = in.readByte();
+    int flagged = readLayout(in);
     int layout = flagged & ~PackedBlock.LABELLED;
-    if (layout != PackedBlock.UNIFORM && layout != PackedBlock.VARIED) {
-      throw new PermacodeException(Kind.TOO_NEW, "Strings are packed in an unknown way.");
-    }
     uniform = layout == PackedBlock.UNIFORM;
     length = in.readInt();
-    count = in.readCount(PackedBlock.MAX_COUNT);
-    plainBytes = in.readCount(PackedBlock.TARGET_BYTES + Strings.MAX_VALUE_BYTES);
+    PackedBlock.Size size = readSize(in);
+    count = size.count();
+    plainBytes = size.plainBytes();
     int end = start + length;
     int shapesEnd = flagged == layout ? end : end - LabelLayout.HEADER_BYTES;
     table = Shapes.parse(bytes, bytes.length - in.remaining(), shapesEnd);
@@ -47,6 +45,22 @@ final class BlockHeader {
     this.table = other.table;
     this.labels = other.labels;
     this.labelBytes = other.labelBytes;
+  }
+
+  /** With its flag for labels. */
+  static int readLayout(ByteReader in) {
+    int flagged = in.readByte();
+    int layout = flagged & ~PackedBlock.LABELLED;
+    if (layout != PackedBlock.UNIFORM && layout != PackedBlock.VARIED) {
+      throw new PermacodeException(Kind.TOO_NEW, "Strings are packed in an unknown way.");
+    }
+    return flagged;
+  }
+
+  static PackedBlock.Size readSize(ByteReader in) {
+    return new PackedBlock.Size(
+        in.readCount(PackedBlock.MAX_COUNT),
+        in.readCount(PackedBlock.TARGET_BYTES + Strings.MAX_VALUE_BYTES));
   }
 
   static BlockHeader of(byte[] block) {

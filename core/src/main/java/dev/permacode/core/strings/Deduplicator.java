@@ -7,12 +7,18 @@ import java.util.Comparator;
 public final class Deduplicator {
   private static final int INDEX_BITS = 31;
 
+  /** Fewer bytes of values stay in a core's own cache. */
+  private static final int CACHED_BYTES = 256 << 10;
+
   private final UniformSort sorter = new UniformSort();
   private long[] keys = new long[0];
   private int[] distinct = new int[0];
   private int[] ranks = new int[0];
   private int[] guesses = new int[0];
   private int distinctCount;
+
+  @SuppressWarnings("unused") // Reads whose result went nowhere would be optimized away.
+  private int sink;
 
   /** Sorts and deduplicates strings, none of them null, and returns how many are distinct. */
   public int run(Strings strings, long[] hashes) {
@@ -91,6 +97,7 @@ public final class Deduplicator {
 
   /** The first sorted key whose value differs from the one before in the same place, or -1 (R3). */
   private int firstClash(Strings values, long[] sorted, int guessed) {
+    prefetch(values, sorted, guessed);
     for (int guess = 0; guess < guessed; guess++) {
       int i = guesses[guess];
       if (!values.equal(indexOf(sorted[i]), values, indexOf(sorted[i - 1]))) {
@@ -98,6 +105,23 @@ public final class Deduplicator {
       }
     }
     return -1;
+  }
+
+  /** The comparisons have branches that depend on each value, so their waits would not overlap. */
+  private void prefetch(Strings values, long[] sorted, int guessed) {
+    if (values.totalBytes() < CACHED_BYTES) {
+      return;
+    }
+    byte[] bytes = values.bytes();
+    int[] offsets = values.offsets();
+    int sum = 0;
+    for (int guess = 0; guess < guessed; guess++) {
+      int one = indexOf(sorted[guesses[guess]]);
+      int other = indexOf(sorted[guesses[guess] - 1]);
+      sum += bytes[offsets[one]] + bytes[offsets[one + 1]];
+      sum += bytes[offsets[other]] + bytes[offsets[other + 1]];
+    }
+    sink = sum;
   }
 
   /** Ranks all of the keys that have the clashing one's place anew, and returns where they end. */

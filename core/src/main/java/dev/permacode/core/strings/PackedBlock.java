@@ -3,6 +3,7 @@ package dev.permacode.core.strings;
 import static dev.permacode.core.strings.BlockHeader.malformed;
 
 import dev.permacode.core.Bytes;
+import dev.permacode.core.wire.ByteReader;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +51,16 @@ public final class PackedBlock {
     return strings.count() >= MAX_COUNT || strings.totalBytes() >= TARGET_BYTES;
   }
 
+  /** It doesn't look at the table of shapes. */
   public static Size sizeOf(byte[] block) {
-    BlockHeader header = BlockHeader.of(block);
-    return new Size(header.count, header.plainBytes);
+    try {
+      ByteReader in = new ByteReader(block, 0, block.length);
+      BlockHeader.readLayout(in);
+      in.readInt();
+      return BlockHeader.readSize(in);
+    } catch (IndexOutOfBoundsException e) {
+      throw malformed();
+    }
   }
 
   public static Strings unpack(byte[] block) {

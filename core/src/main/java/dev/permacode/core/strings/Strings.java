@@ -281,9 +281,16 @@ public final class Strings {
     byte[] target = bytes;
     int[] starts = offsets;
     int shift = count - from;
+    boolean even = allHaveLength(count, shift + to, from < to ? length(count) : 0);
     for (int i = from; i < to; i++) {
       int at = starts[shift + i];
-      Bytes.copy(sourceBytes, sourceOffsets[chosen[i]], target, at, starts[shift + i + 1] - at);
+      int length = starts[shift + i + 1] - at;
+      if (even || length > SLACK) {
+        Bytes.copy(sourceBytes, sourceOffsets[chosen[i]], target, at, length);
+      } else {
+        // As much for each: the processor can't predict the lengths, and would wait for each read.
+        System.arraycopy(sourceBytes, sourceOffsets[chosen[i]], target, at, SLACK);
+      }
     }
   }
 

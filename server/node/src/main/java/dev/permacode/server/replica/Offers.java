@@ -55,7 +55,13 @@ final class Offers {
   record Target(int shard, Head base) {}
 
   /** With the sum of places, a whole piece is told from one that has only its misses. */
-  private record Name(long run, Target target, int number, boolean last, int places) {}
+  private record Name(long run, Target target, int number, boolean last, int places) {
+    /** The default one is slow for a fleet's thousands of pieces. */
+    @Override
+    public int hashCode() {
+      return 31 * (31 * Long.hashCode(run) + target.shard) + number;
+    }
+  }
 
   /** A piece, and the codes that it is to be answered with. */
   record Waiting(
@@ -122,14 +128,13 @@ final class Offers {
   List<CompletableFuture<byte[]>> add(NodeRequest.Offer offer) {
     List<Waiting> pieces =
         offer.pieces().stream()
-            .map(
-                piece ->
-                    new Waiting(
-                        offer.run(),
-                        offer.base(),
-                        piece,
-                        PackedBlock.sizeOf(piece.strings()),
-                        new CompletableFuture<>()))
+            .map(piece ->
+                new Waiting(
+                    offer.run(),
+                    offer.base(),
+                    piece,
+                    PackedBlock.sizeOf(piece.strings()),
+                    new CompletableFuture<>()))
             .toList();
     List<CompletableFuture<byte[]>> answers = pieces.stream().map(this::enqueue).toList();
     if (beginsGathering(offer.run())) {

@@ -17,7 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +77,21 @@ final class OpenLoad implements AutoCloseable {
   /** Fails as soon as one piece does. */
   CompletableFuture<Reply> offer(NodeRequest.Offer offer) {
     List<CompletableFuture<byte[]>> codes = offers.add(offer);
-    CompletableFuture<?> all = CompletableFuture.allOf(codes.toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Boolean> all = new CompletableFuture<>();
+    AtomicInteger left = new AtomicInteger(codes.size());
+    BiConsumer<byte[], @Nullable Throwable> noteAnswer =
+        (_, failure) -> {
+          if (failure != null) {
+            all.completeExceptionally(failure);
+          } else if (left.decrementAndGet() == 0) {
+            all.complete(true);
+          }
+        };
     for (CompletableFuture<byte[]> each : codes) {
-      var _ = each.handle((_, failure) -> failure != null && all.completeExceptionally(failure));
+      var _ = each.whenComplete(noteAnswer);
+    }
+    if (codes.isEmpty()) {
+      all.complete(true);
     }
     news.raiseAfter(all);
     return all.thenApply(

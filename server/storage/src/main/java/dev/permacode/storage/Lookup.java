@@ -1,6 +1,7 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.IndexPairs;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.cache.Cache;
@@ -28,6 +29,9 @@ final class Lookup {
   /** That distance is judged over so many strings, if they have it on average. */
   private static final int NEIGHBOURS = 32;
 
+  /** Fewer matches are always planned, which also brings them into the processor's cache. */
+  private static final int MANY_MATCHES = 256;
+
   /** The wanted {@code from} to {@code to}, and where to look for them. */
   record Probe(Ranks ranks, IndexRun run, int from, int to) {}
 
@@ -50,6 +54,7 @@ final class Lookup {
 
   private final int shards;
   private final Cache cache;
+  private final boolean mayBeCached;
 
   private final IndexRun.Copy copy;
   private final RunReader index;
@@ -58,10 +63,15 @@ final class Lookup {
   private final Pairs matches = new Pairs();
   private final List<Group> groups = new ArrayList<>();
 
+  /** The cache's misses when the last comparisons began. */
+  private long missesSeen;
+
   Lookup(PackHoldings holdings, KeyedHash hash, IndexRun.Copy copy, HeldPages held) {
     this.shards = holdings.spec().shards();
     this.cache = holdings.cache();
 
+    this.mayBeCached = !holdings.indexes().hasOutgrownCache();
+    this.missesSeen = cache.misses();
     this.copy = copy;
     this.index = new RunReader(copy, held);
     this.stored =
@@ -69,7 +79,7 @@ final class Lookup {
             holdings.spec(),
             hash,
             copy == IndexRun.Copy.FIRST ? Slab::open : Slab::openAgain,
-            holdings.indexes().hasOutgrownCache());
+            !mayBeCached);
     this.levels = new LevelSearch(this, shards);
   }
 
@@ -160,6 +170,11 @@ final class Lookup {
   }
 
   void compareMatches(OpenBlock strings, long[] hashes, Outcome outcome) {
+    long missesNow = cache.misses();
+    if (mayBeCached && matches.count() >= MANY_MATCHES) {
+      groups.replaceAll(group -> compareWhileCached(group, strings, outcome));
+    }
+    missesSeen = missesNow;
     for (Group group : groups) {
       if (group.run.isExact()) {
         wantRanks(group);
@@ -175,6 +190,20 @@ final class Lookup {
         compareCells(group, strings, hashes, outcome);
       }
     }
+  }
+
+  /**
+   * Planning reads takes a fifth of a comparison's time, so it begins only once some lookup has
+   * needed the disk. Returns the matches that are left then.
+   */
+  private Group compareWhileCached(Group group, OpenBlock strings, Outcome outcome) {
+    int next = group.from;
+    while (next < group.to && group.run.isExact() && cache.misses() == missesSeen) {
+      int end = Math.min(group.to, next + IndexPairs.MOST);
+      compareRanks(new Group(group.ranks, group.run, next, end), strings, outcome);
+      next = end;
+    }
+    return new Group(group.ranks, group.run, next, group.to);
   }
 
   private void wantRanks(Group group) {

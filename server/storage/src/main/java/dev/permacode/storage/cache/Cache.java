@@ -49,6 +49,7 @@ public final class Cache {
   private final int searches;
   private final DiskQueue queue;
   private final AtomicLong files = new AtomicLong();
+  private final AtomicLong misses = new AtomicLong();
 
   /** The reads are those of the disk. They and the hits count from when the node started. */
   public record Usage(
@@ -140,6 +141,9 @@ public final class Cache {
     ranges.clear();
     if (plan == null) {
       return;
+    }
+    if (forLookups) {
+      noteMiss();
     }
     List<PageRead> reads =
         plan.reads(queue.price(), Math.min(mostPagesInARead(), batchPages() / 2));
@@ -333,6 +337,15 @@ public final class Cache {
   /** Rises whenever a {@link #keep} may gain something, as when a file is opened or closed. */
   public long changes() {
     return files.get();
+  }
+
+  /** Rises whenever a lookup needs a page that is not here. */
+  public long misses() {
+    return misses.get();
+  }
+
+  void noteMiss() {
+    misses.incrementAndGet();
   }
 
   int mostPagesInARead() {

@@ -100,6 +100,9 @@ public final class CachedFile implements Disk.File {
       long position, byte[] into, int offset, int length, Priority priority, Tier tier) {
     long first = keyAt(position);
     int inFirst = Math.min(length, PAGE_BYTES - inPage(position));
+    if (tier == Tier.ASKED) {
+      cache.noteMiss();
+    }
     if (tier == Tier.ASKED
         && cache.readPlanned(first)
         && pages.copy(first, inPage(position), into, offset, inFirst)) {

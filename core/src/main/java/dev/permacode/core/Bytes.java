@@ -1,5 +1,6 @@
 package dev.permacode.core;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -98,6 +99,11 @@ public final class Bytes {
     CRC32C crc = new CRC32C();
     crc.update(bytes, offset, length);
     return (int) crc.getValue();
+  }
+
+  /** 64 bits that show the changes which a {@link #checksum} can't. They are never stored. */
+  public static long digest(byte[] bytes) {
+    return Hashing.komihash5_0().hashBytesToLong(bytes);
   }
 
   /** That of a number's four bytes. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,9 +30,15 @@ public final class Compaction {
   private final Set<PackFile> inputs;
   private final List<List<Link>> merges;
   private final boolean isOverdue;
+  private final int leastCopiedBlock;
 
   private Compaction(
-      PackHoldings holdings, Set<PackFile> inputs, List<Chain> chains, boolean isOverdue) {
+      PackHoldings holdings,
+      Set<PackFile> inputs,
+      List<Chain> chains,
+      boolean isOverdue,
+      int leastCopiedBlock) {
+    this.leastCopiedBlock = leastCopiedBlock;
     this.isOverdue = isOverdue;
     this.holdings = holdings;
     this.inputs = inputs;
@@ -83,7 +90,9 @@ public final class Compaction {
           chosen.stream().map(MergePolicy.Candidate::file).collect(Collectors.toSet());
       holdings.merging.addAll(inputs);
       long small = chosen.stream().filter(file -> !policy.isFull(file)).count();
-      return Optional.of(new Compaction(holdings, inputs, chains, small >= OVERDUE_FILES));
+      return Optional.of(
+          new Compaction(
+              holdings, inputs, chains, small >= OVERDUE_FILES, policy.leastCopiedBlock()));
     }
   }
 
@@ -150,10 +159,9 @@ public final class Compaction {
           .filter(wastefulWhenFull(holdings).and(MergePolicy::hasRoomToGive))
           .min(Comparator.comparingLong(MergePolicy.Candidate::liveBytes))
           .filter(file -> holdings.merging.isEmpty())
-          .filter(
-              file ->
-                  (beyondAGap.contains(file.file()) && freeBytes < holdings.bytes())
-                      || !canShrink(file, freeBytes));
+          .filter(file ->
+              (beyondAGap.contains(file.file()) && freeBytes < holdings.bytes())
+                  || !canShrink(file, freeBytes));
     }
   }
 
@@ -172,15 +180,19 @@ public final class Compaction {
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
   public void run(Scheduler scheduler, LongConsumer pace) {
     LongConsumer beforeWork = isOverdue ? _ -> {} : pace;
+    Map<Slab, CopyCheck> copies = new ConcurrentHashMap<>();
     try (PackWriter pack = holdings.newWriter(Priority.UPKEEP)) {
       scheduler.parallel(
           merges.size(),
           PackWriter.threads(scheduler),
           i -> {
             beforeWork.accept(bytesOf(merges.get(i)));
-            SlabMerger.merge(pack, merges.get(i), holdings.erased());
+            SlabMerger.Merged merged =
+                SlabMerger.merge(pack, merges.get(i), holdings.erased(), leastCopiedBlock);
+            copies.put(merged.slab(), merged.check());
           });
-      holdings.addMerged(pack.seal(file -> pack.checkMerged(file, beforeWork)).orElseThrow());
+      holdings.addMerged(
+          pack.seal(file -> pack.checkMerged(file, copies, beforeWork)).orElseThrow());
     } finally {
       synchronized (holdings.merging) {
         holdings.merging.removeAll(inputs);
@@ -201,10 +213,8 @@ public final class Compaction {
         files.stream().anyMatch(policy::isFull) ? withRebases(chains) : Set.of();
     return files.stream()
         .filter(file -> file.liveBytes() <= room)
-        .filter(
-            file ->
-                file.file().hasDamagedSlab()
-                    || (policy.isFull(file) && rebased.contains(file.file())))
+        .filter(file ->
+            file.file().hasDamagedSlab() || (policy.isFull(file) && rebased.contains(file.file())))
         .findFirst()
         .map(List::of)
         .orElseGet(() -> policy.choose(files, room));
@@ -235,10 +245,9 @@ public final class Compaction {
     }
     return usages.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> entry.getValue().lastVersion()))
-        .map(
-            entry ->
-                new MergePolicy.Candidate<>(
-                    entry.getKey(), entry.getKey().size(), entry.getValue().liveBytes()))
+        .map(entry ->
+            new MergePolicy.Candidate<>(
+                entry.getKey(), entry.getKey().size(), entry.getValue().liveBytes()))
         .toList();
   }
 

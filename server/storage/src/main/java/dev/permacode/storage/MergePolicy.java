@@ -19,6 +19,7 @@ public record MergePolicy(long fullBytes, int mostFiles, int lag) {
   private static final int FAN_IN = 8;
   private static final int MAX_FAN_IN = 64;
   private static final int LAGS = 5;
+  private static final int FULL_BYTES_PER_COPIED_STRING = 8 << 10;
 
   /** Merges of smaller files cost too little to be worth spreading. */
   private static final long LEAST_BYTES_TO_LAG = 2 << 20;
@@ -41,6 +42,11 @@ public record MergePolicy(long fullBytes, int mostFiles, int lag) {
 
   public MergePolicy(long fullBytes, int mostFiles) {
     this(fullBytes, mostFiles, 0);
+  }
+
+  /** Blocks of fewer strings are packed again. Where files are full sooner, so are blocks. */
+  int leastCopiedBlock() {
+    return Math.clamp(fullBytes / FULL_BYTES_PER_COPIED_STRING, 1, SlabWriter.MIN_COPIED_BLOCK);
   }
 
   public MergePolicy forNode(int id) {

@@ -10,6 +10,7 @@ import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.CachedFile;
 import dev.permacode.storage.cache.Priority;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -131,7 +132,7 @@ final class PackWriter implements AutoCloseable {
   }
 
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
-  void checkMerged(PackFile file, LongConsumer pace) {
+  void checkMerged(PackFile file, Map<Slab, CopyCheck> copies, LongConsumer pace) {
     // What replaces a file must have been read back from the disk (R8).
     PackCheck.requireSound(file, priority, pace);
     file.bytes().forget(0, file.size());
@@ -140,8 +141,13 @@ final class PackWriter implements AutoCloseable {
         slabs.size(),
         threads(scheduler),
         i -> {
-          pace.accept(slabs.get(i).header().length());
-          SlabCheck.require(spec, Link.merged(slabs.get(i)));
+          Slab slab = slabs.get(i);
+          pace.accept(slab.header().length());
+          CopyCheck copy = copies.get(slab);
+          if (copy != null && copy.proves(slab)) {
+            slab.markChecked();
+          }
+          SlabCheck.require(spec, Link.merged(slab));
         });
   }
 

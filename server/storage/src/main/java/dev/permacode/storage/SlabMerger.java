@@ -18,31 +18,45 @@ final class SlabMerger {
 
   private final KeyedHash hash;
   private final Erased erased;
+  private final CopyCheck check;
+  private final int leastCopiedBlock;
 
-  private SlabMerger(SlabWriter output, KeyedHash hash, Erased erased) {
+  /** A new slab, and what may spare it a {@link SlabCheck}. */
+  record Merged(Slab slab, CopyCheck check) {}
+
+  private SlabMerger(
+      SlabWriter output, KeyedHash hash, Erased erased, CopyCheck check, int leastCopiedBlock) {
+    this.leastCopiedBlock = leastCopiedBlock;
+    this.check = check;
     this.hash = hash;
     this.erased = erased;
     this.output = output;
   }
 
-  static Slab merge(PackWriter pack, List<Link> links, Erased erased) {
+  static Merged merge(PackWriter pack, List<Link> links, Erased erased, int leastCopiedBlock) {
     Link first = links.getFirst();
     Link last = links.getLast();
     int shard = first.slab().header().shard();
-    SlabMerger merger = new SlabMerger(new SlabWriter(pack, shard), pack.spec().hash(), erased);
+    CopyCheck check = new CopyCheck(first.parentDigest());
+    SlabMerger merger =
+        new SlabMerger(
+            new SlabWriter(pack, shard), pack.spec().hash(), erased, check, leastCopiedBlock);
     for (Link link : links) {
+      check.addLink(link);
       merger.copySpans(link);
       merger.copyStrings(link);
     }
     long before = first.codeAt(0) - 1;
-    return merger.output.finish(
-        new SlabHeader.Merged(
-            first.parentDigest(),
-            last.digest(),
-            last.last(),
-            before,
-            erased.digest(shard, before, last.last().size())),
-        merger.outputSpans.build());
+    Slab slab =
+        merger.output.finish(
+            new SlabHeader.Merged(
+                first.parentDigest(),
+                last.digest(),
+                last.last(),
+                before,
+                erased.digest(shard, before, last.last().size())),
+            merger.outputSpans.build());
+    return new Merged(slab, check);
   }
 
   private void copySpans(Link link) {
@@ -68,11 +82,14 @@ final class SlabMerger {
       int first = firsts[block];
       byte[] packed = reader.block(block, Priority.UPKEEP);
       Set<Integer> inBlock = toErase.subSet(first, end);
-      if (hasDrops || end - first < SlabWriter.MIN_COPIED_BLOCK) {
-        repack(link, packed, first, inBlock);
-      } else if (inBlock.isEmpty()) {
+      boolean mayCopy = !hasDrops && end - first >= leastCopiedBlock;
+      if (mayCopy && inBlock.isEmpty()) {
         output.addBlock(packed, end - first);
-      } else if (PackedBlock.isUniform(packed)) {
+        check.addBlock();
+        continue;
+      }
+      check.giveUp();
+      if (mayCopy && PackedBlock.isUniform(packed)) {
         copyAround(link, packed, first, inBlock);
       } else {
         repack(link, packed, first, inBlock);

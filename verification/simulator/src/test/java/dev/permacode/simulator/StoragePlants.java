@@ -76,6 +76,10 @@ final class StoragePlants {
               new Edit(
                   "storage.Compaction", "file.liveBytes() <= roomToShrink(freeBytes)", "false")),
           new Plant(
+              "R4 a merge's copied blocks are not compared",
+              "test CopiedBlocksTest aBlockThatChangesOnItsWayIsNotKept",
+              new Edit("storage.CopyCheck", "sum == blockSum &&", "")),
+          new Plant(
               "a pack file is not synced",
               new Edit("storage.PackWriter", "writing.file().sync();", "")),
           new Plant(

@@ -159,9 +159,10 @@ public final class Compaction {
           .filter(wastefulWhenFull(holdings).and(MergePolicy::hasRoomToGive))
           .min(Comparator.comparingLong(MergePolicy.Candidate::liveBytes))
           .filter(file -> holdings.merging.isEmpty())
-          .filter(file ->
-              (beyondAGap.contains(file.file()) && freeBytes < holdings.bytes())
-                  || !canShrink(file, freeBytes));
+          .filter(
+              file ->
+                  (beyondAGap.contains(file.file()) && freeBytes < holdings.bytes())
+                      || !canShrink(file, freeBytes));
     }
   }
 
@@ -213,8 +214,10 @@ public final class Compaction {
         files.stream().anyMatch(policy::isFull) ? withRebases(chains) : Set.of();
     return files.stream()
         .filter(file -> file.liveBytes() <= room)
-        .filter(file ->
-            file.file().hasDamagedSlab() || (policy.isFull(file) && rebased.contains(file.file())))
+        .filter(
+            file ->
+                file.file().hasDamagedSlab()
+                    || (policy.isFull(file) && rebased.contains(file.file())))
         .findFirst()
         .map(List::of)
         .orElseGet(() -> policy.choose(files, room));
@@ -245,9 +248,10 @@ public final class Compaction {
     }
     return usages.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> entry.getValue().lastVersion()))
-        .map(entry ->
-            new MergePolicy.Candidate<>(
-                entry.getKey(), entry.getKey().size(), entry.getValue().liveBytes()))
+        .map(
+            entry ->
+                new MergePolicy.Candidate<>(
+                    entry.getKey(), entry.getKey().size(), entry.getValue().liveBytes()))
         .toList();
   }
 

@@ -230,11 +230,12 @@ public final class Finder {
   private long[] find(
       List<Part> parts, long size, OpenBlock strings, long[] hashes, FirstSearch.Known known) {
     held.clear();
-    return indexes.reading(() -> {
-      FirstSearch search = new FirstSearch(first, size, strings, hashes, known);
-      searchInBatches(search, parts, size);
-      return search.codes();
-    });
+    return indexes.reading(
+        () -> {
+          FirstSearch search = new FirstSearch(first, size, strings, hashes, known);
+          searchInBatches(search, parts, size);
+          return search.codes();
+        });
   }
 
   private void searchInBatches(FirstSearch search, List<Part> parts, long size) {
@@ -273,13 +274,14 @@ public final class Finder {
       second = new Lookup(holdings, secondHash, IndexRun.Copy.SECOND, held);
     }
     Lookup lookup = second;
-    indexes.reading(() -> {
-      ShardIndex.View view = viewOf(part, size);
-      for (int from = part.from, step; from < part.to; from += step) {
-        step = Math.min(batch, part.to - from);
-        search.confirmMisses(misses, from, from + step, view, lookup);
-      }
-    });
+    indexes.reading(
+        () -> {
+          ShardIndex.View view = viewOf(part, size);
+          for (int from = part.from, step; from < part.to; from += step) {
+            step = Math.min(batch, part.to - from);
+            search.confirmMisses(misses, from, from + step, view, lookup);
+          }
+        });
   }
 
   private ShardIndex.View viewOf(Part part, long size) {

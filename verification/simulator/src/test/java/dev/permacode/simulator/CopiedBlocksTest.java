@@ -37,14 +37,15 @@ class CopiedBlocksTest {
   private void spoilFirstMergeOn(Host host) {
     boolean[] done = {false};
     host.drive()
-        .inMemory((operation, bytes, offset, length) -> {
-          if (!done[0] && operation.equals("write") && isMerged(length)) {
-            int at = offset + IN_FOURTH_PAGE;
-            Bytes.setLong(bytes, at, Bytes.getLong(bytes, at) ^ UNSEEN_CHANGE);
-            done[0] = true;
-            flips++;
-          }
-        });
+        .inMemory(
+            (operation, bytes, offset, length) -> {
+              if (!done[0] && operation.equals("write") && isMerged(length)) {
+                int at = offset + IN_FOURTH_PAGE;
+                Bytes.setLong(bytes, at, Bytes.getLong(bytes, at) ^ UNSEEN_CHANGE);
+                done[0] = true;
+                flips++;
+              }
+            });
   }
 
   private static boolean isMerged(int length) {

@@ -128,13 +128,14 @@ final class Offers {
   List<CompletableFuture<byte[]>> add(NodeRequest.Offer offer) {
     List<Waiting> pieces =
         offer.pieces().stream()
-            .map(piece ->
-                new Waiting(
-                    offer.run(),
-                    offer.base(),
-                    piece,
-                    PackedBlock.sizeOf(piece.strings()),
-                    new CompletableFuture<>()))
+            .map(
+                piece ->
+                    new Waiting(
+                        offer.run(),
+                        offer.base(),
+                        piece,
+                        PackedBlock.sizeOf(piece.strings()),
+                        new CompletableFuture<>()))
             .toList();
     List<CompletableFuture<byte[]>> answers = pieces.stream().map(this::enqueue).toList();
     if (beginsGathering(offer.run())) {

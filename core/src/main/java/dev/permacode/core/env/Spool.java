@@ -4,8 +4,11 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +27,18 @@ public final class Spool implements AutoCloseable {
 
     Stripe(Disk.File file) {
       this.file = file;
+    }
+  }
+
+  /** Where an array was spilled. */
+  private record Place(Disk.File file, long position) {
+    byte[] read(int offset, int length, int checksum) {
+      byte[] stored = new byte[length];
+      file.read(position + offset, stored, 0, length);
+      if (Bytes.checksum(stored, 0, length) != checksum) {
+        throw PermacodeException.damaged("A temporary file was damaged. Check the disk.");
+      }
+      return stored;
     }
   }
 
@@ -60,41 +75,65 @@ public final class Spool implements AutoCloseable {
   }
 
   public Supplier<long[]> keep(long[] values) {
-    if (memory.grow(8L * values.length)) {
-      return () -> values;
+    return memory.grow(8L * values.length) ? () -> values : spill(bytesOf(values), Spool::longsOf);
+  }
+
+  /** For values that are read a page at a time, by its number. A spilled page takes four bytes. */
+  public IntFunction<long[]> keepInPages(long[] values, int perPage) {
+    int count = values.length;
+    if (memory.grow(8L * count)) {
+      return inPages(values, perPage);
     }
+    byte[] bytes = bytesOf(values);
+    IntUnaryOperator lengthOf = page -> 8 * Math.min(perPage, count - page * perPage);
+    int[] checksums = new int[(count + perPage - 1) / perPage];
+    Arrays.setAll(
+        checksums, page -> Bytes.checksum(bytes, 8 * page * perPage, lengthOf.applyAsInt(page)));
+    Place place = write(bytes);
+    return page ->
+        longsOf(place.read(8 * page * perPage, lengthOf.applyAsInt(page), checksums[page]));
+  }
+
+  /** Like {@link #keepInPages}, but always in memory, and in no budget. */
+  public static IntFunction<long[]> inPages(long[] values, int perPage) {
+    long[][] pages = new long[(values.length + perPage - 1) / perPage][];
+    Arrays.setAll(
+        pages,
+        page ->
+            Arrays.copyOfRange(
+                values, page * perPage, Math.min(values.length, (page + 1) * perPage)));
+    return page -> pages[page];
+  }
+
+  private static byte[] bytesOf(long[] values) {
     byte[] bytes = new byte[8 * values.length];
     ByteBuffer.wrap(bytes).asLongBuffer().put(values);
-    return spill(
-        bytes,
-        stored -> {
-          long[] read = new long[stored.length / 8];
-          ByteBuffer.wrap(stored).asLongBuffer().get(read);
-          return read;
-        });
+    return bytes;
+  }
+
+  private static long[] longsOf(byte[] bytes) {
+    long[] values = new long[bytes.length / 8];
+    ByteBuffer.wrap(bytes).asLongBuffer().get(values);
+    return values;
   }
 
   private <T> Supplier<T> spill(byte[] bytes, Function<byte[], T> parse) {
     int length = bytes.length;
     int checksum = Bytes.checksum(bytes, 0, length);
-    Disk.File target;
-    long position;
+    Place place = write(bytes);
+    return () -> parse.apply(place.read(0, length, checksum));
+  }
+
+  private Place write(byte[] bytes) {
+    Place place;
     synchronized (this) {
       Stripe stripe = nextStripe();
-      target = stripe.file;
-      position = stripe.size;
-      stripe.size += length;
-      spilledBytes += length;
+      place = new Place(stripe.file, stripe.size);
+      stripe.size += bytes.length;
+      spilledBytes += bytes.length;
     }
-    target.write(position, bytes, 0, length);
-    return () -> {
-      byte[] stored = new byte[length];
-      target.read(position, stored, 0, length);
-      if (Bytes.checksum(stored, 0, length) != checksum) {
-        throw PermacodeException.damaged("A temporary file was damaged. Check the disk.");
-      }
-      return parse.apply(stored);
-    };
+    place.file.write(place.position, bytes, 0, bytes.length);
+    return place;
   }
 
   private Stripe nextStripe() {

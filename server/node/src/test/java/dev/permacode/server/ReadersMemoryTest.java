@@ -35,6 +35,7 @@ class ReadersMemoryTest {
   private final AtomicInteger questions = new AtomicInteger();
   private final List<String> values = new ArrayList<>();
   private Codes codes;
+  private long memoryBytes = 64 << 10;
 
   @BeforeEach
   void loadVersions() {
@@ -70,7 +71,7 @@ class ReadersMemoryTest {
           }
           return network.call(to, bytes);
         };
-    ClientOptions little = ClientOptions.defaults().withMemoryBytes(64 << 10);
+    ClientOptions little = ClientOptions.defaults().withMemoryBytes(memoryBytes);
     return Permacode.over(
         new SystemScheduler(), counting, new LocalDisk(spill), List.of(nodes.address(0)), little);
   }
@@ -94,7 +95,8 @@ class ReadersMemoryTest {
     Permacode client = client(folder);
     Snapshot reader = client.dictionary("users").latest();
     decodeAll(reader);
-    // Each version takes a page. There is room for these, or for those above, but not for both.
+    // Each version takes some memory. There is room for these, or for those above, but not for
+    // both.
     Dictionary other =
         nodes.client().create("other", DictionaryOptions.defaults().withShards(1).withReplicas(1));
     for (String value : values.subList(0, 40)) {
@@ -103,6 +105,13 @@ class ReadersMemoryTest {
     client.dictionary("other").latest().decode(new Codes(other.latest().codes(0, 40).toArray()));
     questions.set(0);
     assertThat(decodeAll(reader)).isPositive();
+  }
+
+  @Test
+  void aVersionsFurtherPagesTakeHardlyAnyOfThatMemory() {
+    // An eighth of this has room for the 8 versions, but not for 16 pages of 160 bytes.
+    memoryBytes = 16 << 10;
+    itAsksTheCatalogForEachVersionOnlyOnce();
   }
 
   @Test

@@ -14,10 +14,10 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class PageCache {
   /** Its files have no name, and go at the latest when it is collected. */
   record Contents(
-      Map<Long, NavigableMap<Long, CodeMap.Page>> byDictionary,
+      Map<Long, NavigableMap<Long, CodeMap.Spread>> byDictionary,
       Spool spool,
-      AtomicLong freeForPages) {
-    NavigableMap<Long, CodeMap.Page> pagesOf(long dictionary) {
+      AtomicLong freeForVersions) {
+    NavigableMap<Long, CodeMap.Spread> versionsOf(long dictionary) {
       return byDictionary.computeIfAbsent(dictionary, id -> new ConcurrentSkipListMap<>());
     }
   }

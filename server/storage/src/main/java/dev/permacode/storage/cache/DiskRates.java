@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.DoubleSummaryStatistics;
 import java.util.Queue;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Learns what the disk charges. It has a limit on operations and one on bytes, and while reads are
@@ -48,9 +49,23 @@ final class DiskRates {
     }
   }
 
+  /** A steep rise of the figure, which a burst of bytes alone may have caused. */
+  private static final class Jump {
+    final int figureBefore;
+    Sample limits;
+    double nanosSince;
+    int shortInARow;
+
+    Jump(int figureBefore, Sample limits) {
+      this.figureBefore = figureBefore;
+      this.limits = limits;
+    }
+  }
+
   private final Queue<Sample> samples = new ArrayDeque<>();
   private final double leastNanosPerRead;
   private int bytesPerOperation = FIRST_GUESS;
+  private @Nullable Jump inDoubt;
   private Sample usual = new Sample(0, 0);
   private Sample latest = usual;
   private double nanosOfUsual;
@@ -69,6 +84,15 @@ final class DiskRates {
     double rate =
         nanosOfUsual == 0 ? FIRST_GUESS_OF_RATE : Math.min(usual.operations, latest.operations);
     return Math.round(rate * (double) time.toNanos());
+  }
+
+  /** About how long a read of this length takes the disk, at this price of an operation. */
+  Duration timeFor(int length, int bytesPerRead) {
+    double bytesPerNano =
+        nanosOfUsual == 0
+            ? FIRST_GUESS_OF_RATE * FIRST_GUESS
+            : Math.max(latest.bytes, latest.operations * bytesPerRead);
+    return Duration.ofNanos(Math.round(length / bytesPerNano));
   }
 
   /** How many bytes take the disk as long as one operation does. */
@@ -94,12 +118,16 @@ final class DiskRates {
 
   private void add(Sample sample) {
     latest = sample;
+    if (inDoubt != null) {
+      judge(inDoubt, sample);
+    }
     if (sample.isOfASlowerDiskThan(usual)) {
       if (++slowInARow < SAMPLES_THAT_SHOW_A_CHANGE) {
         return;
       }
       // Reads are as long as the figure makes them, so they would never show that it is wrong.
       bytesPerOperation = FIRST_GUESS;
+      inDoubt = null;
       samples.clear();
       nanosOfUsual = 0;
     }
@@ -114,6 +142,19 @@ final class DiskRates {
     }
   }
 
+  /** Undoes the jump if the disk soon falls short of both of the limits that it rests on. */
+  private void judge(Jump jump, Sample sample) {
+    jump.shortInARow = sample.isOfASlowerDiskThan(jump.limits) ? jump.shortInARow + 1 : 0;
+    jump.nanosSince += READS_PER_SAMPLE / sample.operations;
+    if (jump.shortInARow == SAMPLES_THAT_SHOW_A_CHANGE) {
+      bytesPerOperation = jump.figureBefore;
+      samples.clear();
+      inDoubt = null;
+    } else if (jump.shortInARow == 0 && jump.nanosSince > NANOS_REMEMBERED) {
+      inDoubt = null;
+    }
+  }
+
   private void learnFrom(Sample sample) {
     samples.add(sample);
     if (samples.size() > SAMPLES) {
@@ -123,8 +164,14 @@ final class DiskRates {
     DoubleSummaryStatistics sizes = summary(each -> each.bytes / each.operations);
     if (sizes.getMin() <= bytesPerOperation && bytesPerOperation <= sizes.getMax()) {
       double nanosPerRead = Math.max(leastNanosPerRead, 1 / summary(Sample::operations).getMax());
-      double ratio = summary(Sample::bytes).getMax() * nanosPerRead;
-      bytesPerOperation = Math.clamp((long) ratio, Memory.PAGE_BYTES, ReadPlan.MAX_BYTES);
+      Sample limits = new Sample(1 / nanosPerRead, summary(Sample::bytes).getMax());
+      long ratio = (long) (limits.bytes * nanosPerRead);
+      if (inDoubt != null) {
+        inDoubt.limits = limits;
+      } else if (ratio > CLEARLY_SLOWER * bytesPerOperation) {
+        inDoubt = new Jump(bytesPerOperation, limits);
+      }
+      bytesPerOperation = Math.clamp(ratio, Memory.PAGE_BYTES, ReadPlan.MAX_BYTES);
     }
   }
 

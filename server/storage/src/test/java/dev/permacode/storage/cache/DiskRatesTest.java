@@ -38,6 +38,18 @@ class DiskRatesTest {
     assertThat(kibPerOperation()).isBetween(41, 44);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000, 250, 0.6", "3000, 1000, 0.3", "3000, 1000, 1", "16000, 500, 0.5"})
+  void norIsABriefBurstOfBytesThatMeetsLongReads(int operations, int mibPerSecond, double seconds) {
+    Volume usual = new Volume(operations, 125);
+    learn(usual);
+    int kib = kibPerOperation();
+    read(usual, 0.2, () -> 4 << 10);
+    read(new Volume(operations, mibPerSecond), seconds, () -> ReadPlan.MAX_BYTES);
+    load(usual, 4);
+    assertThat(kibPerOperation()).isBetween(kib - 2, kib + 2);
+  }
+
   @Test
   void neitherPausesNorQuickStartsMakeItForget() {
     Volume wide = new Volume(3000, 500);

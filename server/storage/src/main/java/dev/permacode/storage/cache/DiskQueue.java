@@ -84,6 +84,9 @@ final class DiskQueue {
     final SequencedSet<Job> atDisk = new LinkedHashSet<>();
     int unstarted;
 
+    /** A <em>rush</em> is a batch that more than fills the queue, as a search's steps do. */
+    boolean isARush;
+
     Wait(Runnable listener, int operations) {
       this.listener = listener;
       this.unstarted = operations;
@@ -100,7 +103,11 @@ final class DiskQueue {
     int running;
     int passedOver;
     int turnsLastTaken = 1;
+    int rushes;
     long ended;
+
+    /** A rush has just ended, and its thread is about to bring the next. */
+    boolean expectsARush;
 
     Lane(int depth) {
       this.depth = depth;
@@ -111,7 +118,7 @@ final class DiskQueue {
     }
 
     boolean keepsDiskBusy() {
-      return !batches.isEmpty() || running >= BACKGROUND_DEPTH;
+      return !batches.isEmpty() || running >= BACKGROUND_DEPTH || rushes > 0 || expectsARush;
     }
   }
 
@@ -225,7 +232,12 @@ final class DiskQueue {
   private synchronized void enqueue(List<Job> jobs, Lane lane) {
     lane.batches.add(jobs.iterator());
     waiting += jobs.size();
-    waits.add(jobs.getFirst().caller);
+    Wait wait = jobs.getFirst().caller;
+    waits.add(wait);
+    wait.isARush =
+        lane == lanes.get(Priority.LOAD)
+            && jobs.stream().mapToInt(job -> job.operation.places).sum() > depth;
+    lane.rushes += wait.isARush ? 1 : 0;
   }
 
   private void startWorkers() {
@@ -252,10 +264,32 @@ final class DiskQueue {
                 listenersTo(job).forEach(Runnable::run);
                 return true;
               } finally {
-                noteEnd(job);
+                if (noteEnd(job)) {
+                  scheduler.execute(() -> awaitNextRush(job.lane));
+                }
               }
             },
             Runnable::run);
+  }
+
+  /**
+   * A search leaves the disk idle for a moment between its steps. Long reads that slipped in each
+   * time could take half of a slow disk, so they wait for as long as one of them would take.
+   */
+  private void awaitNextRush(Lane lane) {
+    try {
+      scheduler.sleep(timeOfALongRead());
+    } finally {
+      synchronized (this) {
+        lane.expectsARush = false;
+      }
+      startWorkers();
+    }
+  }
+
+  private synchronized Duration timeOfALongRead() {
+    Duration time = rates.timeFor(ReadPlan.MAX_BYTES, price().bytesPerRead());
+    return time.compareTo(LONGEST_REST) < 0 ? time : LONGEST_REST;
   }
 
   private synchronized @Nullable Job next() {
@@ -323,12 +357,15 @@ final class DiskQueue {
     return listeners;
   }
 
-  private synchronized void noteEnd(Job job) {
+  /** Returns whether the job's lane has begun to expect a rush. */
+  private synchronized boolean noteEnd(Job job) {
+    boolean expected = job.lane.expectsARush;
     // Reads that wait only because they give way leave the disk below its limits.
     boolean atALimit = waiting > 0 && running >= Math.min(depth, BACKGROUND_DEPTH);
     job.caller.atDisk.remove(job);
     if (job.caller.unstarted == 0 && job.caller.atDisk.isEmpty()) {
       waits.remove(job.caller);
+      job.lane.expectsARush |= job.caller.isARush && --job.lane.rushes == 0 && waiting > 0;
     }
     int places = job.operation.places;
     job.lane.running -= places;
@@ -344,6 +381,7 @@ final class DiskQueue {
       depth = (int) Math.min(mostDepth, Math.max(USUAL_DEPTH, rates.readsIn(QUEUED_TIME)));
     }
     lastFreedNanos = now;
+    return job.lane.expectsARush && !expected;
   }
 
   synchronized ReadPrice price() {

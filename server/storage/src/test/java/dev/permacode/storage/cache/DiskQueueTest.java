@@ -166,6 +166,19 @@ class DiskQueueTest {
     return true;
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 4", "3, 20"})
+  void longReadsWaitForTheNextStepOfASearchThatFillsTheQueue(int reads, int checksAtOnce) {
+    DiskQueue deep = new DiskQueue(scheduler, 8, () -> 16);
+    List<Long> times = new ArrayList<>();
+    Operation check = new Operation(256 << 10, () -> times.add(scheduler.nanoTime()));
+    List<Operation> step = Collections.nCopies(reads, new Operation(4096, () -> {}));
+    scheduler.execute(() -> deep.run(step, Priority.LOAD));
+    deep.run(Collections.nCopies(20, check), Priority.UPKEEP);
+    assertThat(times).filteredOn(time -> time == 0).hasSize(checksAtOnce);
+    assertThat(times).as("a common volume's time for one check").allMatch(time -> time < 2_100_000);
+  }
+
   @Test
   void nothingStarves() {
     scheduler.execute(() -> run('u', 100, Priority.UPKEEP));

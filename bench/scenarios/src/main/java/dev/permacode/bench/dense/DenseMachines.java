@@ -49,6 +49,7 @@ public final class DenseMachines implements Callable<Integer> {
    */
   enum Row {
     WORST,
+    RESTART,
     MERGE,
     FOLD,
     ZONE,
@@ -114,6 +115,7 @@ public final class DenseMachines implements Callable<Integer> {
       Figures start = new Figures().with("ready_s", rig.start(cacheMib()));
       report.add("start", start.with("quiet_s", rig.nodes.awaitQuiet()));
       report.add("first hour", hour(rig));
+      report.add("heap", rig.heap());
       for (Row row : EnumSet.copyOf(rows)) {
         bringAbout(row, rig, past);
         summary.add(hours(row, rig, report));
@@ -139,6 +141,9 @@ public final class DenseMachines implements Callable<Integer> {
     rig.nodes.capDisks(disk());
     switch (row) {
       case WORST, FOLD -> {}
+      case RESTART -> {
+        return;
+      }
       case MERGE -> rig.calls().erase(ERASED_IDS);
       case ZONE -> rig.nodes.loseZone();
       case REPAIR -> {
@@ -153,6 +158,12 @@ public final class DenseMachines implements Callable<Integer> {
   private String hours(Row row, Rig rig, Report report) throws IOException {
     List<Figures> hours = new ArrayList<>();
     for (int number = 1; number <= options.hours; number++) {
+      if (row == Row.RESTART) {
+        rig.nodes.stop();
+        Figures ready = new Figures().with("ready_s", rig.start(cacheMib()));
+        hours.add(report.add(row + " " + number, hour(rig).with(ready)));
+        continue;
+      }
       double beside = rig.measure(() -> Meter.pause(BETWEEN_HOURS)).get("read_gb") * 1e9;
       double share = disk().secondsFor(0, beside) / (double) BETWEEN_HOURS.toSeconds();
       hours.add(report.add(row + " " + number, hour(rig).with("disk_busy_before", share)));

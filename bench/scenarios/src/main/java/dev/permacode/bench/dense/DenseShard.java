@@ -3,7 +3,6 @@ package dev.permacode.bench.dense;
 import dev.permacode.bench.BenchException;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Meter;
-import dev.permacode.bench.lab.Proc;
 import dev.permacode.bench.lab.Report;
 import dev.permacode.client.LoadResult;
 import java.io.IOException;
@@ -190,11 +189,7 @@ public final class DenseShard implements Callable<Integer> {
             .with("encode_reads_a_key", rig.measure(rig.calls().encode(keys)).get("reads") / keys)
             .with("decode_reads_a_key", rig.measure(rig.calls().decode(keys)).get("reads") / keys)
             .with("floor", 1));
-    report.add(label + ", heap", new Figures().with("live_mb", liveHeapBytes(rig) / 1e6));
-  }
-
-  private static double liveHeapBytes(Rig rig) throws IOException {
-    return (double) Proc.liveHeapBytes(rig.nodes.process(0));
+    report.add(label + ", heap", rig.heap());
   }
 
   /** The hour comes as soon as the node is ready, beside whatever it still has to do. */

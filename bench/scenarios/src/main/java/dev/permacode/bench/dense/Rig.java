@@ -5,6 +5,7 @@ import dev.permacode.bench.dense.Nodes.Usage;
 import dev.permacode.bench.lab.Cluster;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Meter;
+import dev.permacode.bench.lab.Proc;
 import dev.permacode.bench.lab.Report;
 import dev.permacode.client.Permacode;
 import java.io.Closeable;
@@ -176,6 +177,11 @@ final class Rig implements Closeable {
     double all = (double) FileUtils.sizeOfDirectory(nodes.dataOf(0).toFile());
     double held = (double) kept.past.size() * kept.past.replicas() / kept.past.nodes();
     return new Figures().with("bytes_a_string", all / held).with("of_which_index", index / held);
+  }
+
+  /** The first node's, after a collection. */
+  Figures heap() throws IOException {
+    return new Figures().with("live_mb", (double) Proc.liveHeapBytes(nodes.process(0)) / 1e6);
   }
 
   private void stopNodes() {

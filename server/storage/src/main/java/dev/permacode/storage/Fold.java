@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.storage.cache.Priority;
+import dev.permacode.storage.index.DamagedRun;
 import dev.permacode.storage.index.IndexFileWriter;
 import dev.permacode.storage.index.IndexRun;
 import dev.permacode.storage.index.LevelBuilder;
@@ -96,15 +97,39 @@ final class Fold {
         if (!isWanted()) {
           return Optional.empty();
         }
-        try (IndexFileWriter file = newFile(sliceEntries)) {
-          IndexRun slice = builder.writeSlice(number, file, pace);
-          file.finish(List.of(slice));
-          written.add(slice);
-        }
+        extendSlice(builder, number, sliceEntries);
       }
       try (IndexFileWriter file = newFile(0)) {
         return Optional.of(new OldLevel(builder.finish(file)).with(written));
       }
+    }
+  }
+
+  /** A bad slice of the earlier level is built again, and the fold goes on from there. */
+  private void extendSlice(LevelBuilder builder, int number, long entries) {
+    List<IndexRun> old = earlier.map(level -> level.slice(number)).stream().toList();
+    try {
+      writeSlice(builder, number, old, entries);
+    } catch (DamagedRun e) {
+      if (old.stream().noneMatch(e::concerns)) {
+        throw e;
+      }
+      indexes.drop(e);
+      indexes.lostSlices.rebuild(shard);
+      IndexRun rebuilt =
+          shard.index.runs().stream()
+              .filter(run -> run.sliceNumber() == number && earlier.orElseThrow().matches(run))
+              .findAny()
+              .orElseThrow(() -> e);
+      writeSlice(builder, number, List.of(rebuilt), entries);
+    }
+  }
+
+  private void writeSlice(LevelBuilder builder, int number, List<IndexRun> old, long entries) {
+    try (IndexFileWriter file = newFile(entries)) {
+      IndexRun slice = builder.writeSlice(number, old, file, pace);
+      file.finish(List.of(slice));
+      written.add(slice);
     }
   }
 

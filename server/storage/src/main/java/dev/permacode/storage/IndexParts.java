@@ -66,6 +66,10 @@ record IndexParts(Optional<OldLevel> level, List<IndexRun> young) {
         level.map(it -> it.without(lost)), young.stream().takeWhile(lost.negate()).toList());
   }
 
+  IndexParts followedBy(IndexRun run) {
+    return new IndexParts(level, Stream.concat(young.stream(), Stream.of(run)).toList());
+  }
+
   /** The young runs that start at or after a rank. */
   List<IndexRun> youngFrom(long rank) {
     return young.stream().filter(run -> run.firstRank() >= rank).toList();

@@ -75,17 +75,30 @@ public final class IndexUpkeep {
     return folds;
   }
 
+  /** Loads wait for that, so other background work should give way. */
+  public boolean isRebuildingASlice() {
+    return indexes.lostSlices.isUnderWay();
+  }
+
   public boolean isDue() {
     if (rest.passed()) {
       return unfinished
           || indexes.hasNews
           || holdings.shards().stream().anyMatch(LostSlices::canRebuild)
           || holdings.shards().stream().anyMatch(shard -> shard.index.parts().lacksASpareOutline())
+          || holdings.shards().stream().anyMatch(IndexUpkeep::hasRunsOfALostHistory)
           || !holdings.shards().stream().allMatch(shard -> shard.index.endsWith(shard.chain()));
     }
     return !failed
         && (unfinished
             || holdings.shards().stream().anyMatch(shard -> newStrings(shard) >= MANY_STRINGS));
+  }
+
+  /** No gap in its own history leads to them. */
+  private static boolean hasRunsOfALostHistory(ShardHolding shard) {
+    return !shard.index.stranded().isEmpty()
+        && !shard.isBehind()
+        && shard.index.endsWith(shard.chain());
   }
 
   /** Whether a search would have a long wait for runs that are being built or merged. */
@@ -119,6 +132,10 @@ public final class IndexUpkeep {
       indexes.reading(() -> holdings.shards().forEach(indexes.lostSlices::rebuild));
       var _ = inFiles(shard -> building(shard, pace), threads, Integer.MAX_VALUE);
       indexes.reading(() -> holdings.shards().forEach(indexes::writeSpareOutline));
+      holdings.shards().stream()
+          .filter(IndexUpkeep::hasRunsOfALostHistory)
+          .forEach(shard -> shard.index.forgetStranded());
+      indexes.noteChange();
       Set<IndexFile> wasteful = wastefulFiles();
       unfinished = inFiles(shard -> merging(shard, wasteful, pace), threads, 2 * threads);
       ended = true;
@@ -229,10 +246,14 @@ public final class IndexUpkeep {
         <= 0;
   }
 
-  /** The least used, until little of the rest is unused; and the smallest if there are many. */
+  /**
+   * Those with a bad run; the least used, until little of the rest is unused; and the smallest if
+   * there are many.
+   */
   private Set<IndexFile> wastefulFiles() {
     Map<IndexFile, Long> usage = indexes.usageByYoungRuns();
-    Set<IndexFile> wasteful = new HashSet<>();
+    Set<IndexFile> wasteful = new HashSet<>(usage.keySet());
+    wasteful.removeIf(file -> !file.hasABadRun());
     long used = usage.values().stream().mapToLong(Long::longValue).sum();
     long excess =
         usage.keySet().stream().mapToLong(IndexFile::size).sum() - used - used / USED_PER_UNUSED;

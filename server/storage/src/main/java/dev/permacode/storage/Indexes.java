@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -112,7 +113,7 @@ final class Indexes {
     outlines.forEach(outline -> publish(outline, index -> index.addFound(outline)));
     found.sort(
         Comparator.comparingLong(IndexRun::firstRank).thenComparingLong(run -> -run.count()));
-    publish(found);
+    publish(found, ShardIndex::addFound);
     measure();
     if (outgrownCache) {
       // The first load would otherwise wait while the whole index is read.
@@ -136,12 +137,15 @@ final class Indexes {
 
   /** Keeps the files open for the work, and does it again without any that it finds damaged. */
   <T> T reading(Supplier<T> work) {
-    for (int tries = 1; ; tries++) {
+    List<IndexRun> older = null;
+    for (int failures = 0; ; ) {
       try {
         return readers.during(work);
       } catch (DamagedRun e) {
+        older = older == null ? new ArrayList<>(runs().toList()) : older;
         drop(e);
-        if (tries == MOST_TRIES) {
+        // Each run that was there at first can fail only once, but new ones could for ever.
+        if (!older.removeIf(e::concerns) && ++failures == MOST_TRIES) {
           throw PermacodeException.damaged(String.valueOf(e.getMessage()));
         }
       }
@@ -157,7 +161,7 @@ final class Indexes {
             });
   }
 
-  /** Gives up a run or an outline, with all else in its file. */
+  /** Gives up a run, or all that is in a file. */
   void drop(DamagedRun damage) {
     LOG.log(Level.WARNING, "{0} It will be built again.", damage.getMessage());
     holdings.shards().forEach(shard -> shard.index.drop(damage));
@@ -208,7 +212,7 @@ final class Indexes {
     if (missing == 0 || !isWorthIndexing(shard.index, view, missing, keys)) {
       return view;
     }
-    shard.index.building(scheduler).run(() -> extend(shard.index, chain, size));
+    shard.index.building(scheduler).run(() -> extendPastGaps(shard.index, chain, size));
     return shard.index.view(spec, chain);
   }
 
@@ -218,6 +222,16 @@ final class Indexes {
     return segments > IndexUpkeep.MANY_VERSIONS
         || index.bareWork.addAndGet(keys * segments * STRINGS_PER_BARE_SEARCH)
             >= missing + STRINGS_PER_RUN;
+  }
+
+  private void extendPastGaps(ShardIndex index, Chain chain, long size) {
+    for (int gaps = index.stranded().size(); gaps >= 0; gaps--) {
+      long before = index.end().rank();
+      extend(index, chain, size);
+      if (index.end().rank() == before) {
+        return;
+      }
+    }
   }
 
   private void extend(ShardIndex index, Chain chain, long size) {
@@ -230,7 +244,8 @@ final class Indexes {
     }
     hasNews = true;
     // The last slab is indexed to its end.
-    long toIndex = view.ranks().placeOf(view.end().rank() + missing - 1).end() - view.end().rank();
+    long endOfSlab = view.ranks().placeOf(view.end().rank() + missing - 1).end();
+    long toIndex = Math.min(endOfSlab, view.endOfGap()) - view.end().rank();
     if (toIndex <= MOST_STRINGS_ONTO_HEAP && stringsOnHeap.get() < MOST_STRINGS_ON_HEAP) {
       write(RunOutput.onHeap(scheduler), building);
       stringsOnHeap.addAndGet(toIndex);
@@ -317,9 +332,13 @@ final class Indexes {
   }
 
   /** Takes in finished runs. The files of those that fit nowhere will be deleted. */
-  synchronized void publish(List<IndexRun> runs) {
+  void publish(List<IndexRun> runs) {
+    publish(runs, ShardIndex::add);
+  }
+
+  private synchronized void publish(List<IndexRun> runs, BiConsumer<ShardIndex, IndexRun> adding) {
     for (IndexRun run : runs) {
-      holdings.find(run.shard()).ifPresent(shard -> shard.index.add(run));
+      holdings.find(run.shard()).ifPresent(shard -> adding.accept(shard.index, run));
       mayHaveUnusedFiles |= run.file().map(files::add).orElse(false);
     }
     if (closed) {
@@ -341,7 +360,9 @@ final class Indexes {
   synchronized Map<IndexFile, Long> usage() {
     Map<IndexFile, Long> usage = new LinkedHashMap<>();
     files.forEach(file -> usage.put(file, 0L));
-    runs().forEach(run -> run.file().ifPresent(file -> usage.merge(file, run.bytes(), Long::sum)));
+    holdings.shards().stream()
+        .flatMap(shard -> shard.index.runsToKeep().stream())
+        .forEach(run -> run.file().ifPresent(file -> usage.merge(file, run.bytes(), Long::sum)));
     outlines().forEach(outline -> usage.put(outline.file(), outline.file().size()));
     return usage;
   }

@@ -11,6 +11,7 @@ import dev.permacode.storage.index.Slicing;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Builds a level's lost slice alone, from just its own strings. No digest covers those, so the
@@ -31,6 +32,7 @@ final class LostSlices {
   private final PackHoldings holdings;
   private final DictionarySpec spec;
   private final Indexes indexes;
+  private final AtomicInteger underWay = new AtomicInteger();
 
   LostSlices(Scheduler scheduler, PackHoldings holdings, Indexes indexes) {
     this.scheduler = scheduler;
@@ -57,10 +59,19 @@ final class LostSlices {
     rebuild(shard);
   }
 
+  boolean isUnderWay() {
+    return underWay.get() > 0;
+  }
+
   /** Builds all that it can, or waits for the thread that is doing so. */
   void rebuild(ShardHolding shard) {
     while (canRebuild(shard) && indexes.isInUse(shard)) {
-      shard.index.building(scheduler).run(() -> holdings.reading(() -> rebuildFirst(shard)));
+      underWay.incrementAndGet();
+      try {
+        shard.index.building(scheduler).run(() -> holdings.reading(() -> rebuildFirst(shard)));
+      } finally {
+        underWay.decrementAndGet();
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +27,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardIndex {
 
-  /** Parts that are known to have an entry for each of a chain's first {@code covered} strings. */
-  record View(Ranks ranks, IndexParts parts, long covered) {
+  /**
+   * Parts that are known to have an entry for each of a chain's first {@code covered} strings.
+   *
+   * @param endOfGap where the first stranded run starts, if there is one
+   */
+  record View(Ranks ranks, IndexParts parts, long covered, long endOfGap) {
+    View(Ranks ranks, IndexParts parts, long covered) {
+      this(ranks, parts, covered, Long.MAX_VALUE);
+    }
+
     Boundary end() {
       return parts.end();
     }
 
-    /** How many strings with codes up to {@code size} further runs could cover. */
+    /** How many strings with codes up to {@code size} the next runs should cover. */
     long unindexed(long size) {
-      return Math.max(0, ranks.countThrough(size) - end().rank());
+      return Math.max(0, Math.min(endOfGap, ranks.countThrough(size)) - end().rank());
     }
   }
 
@@ -45,6 +54,13 @@ final class ShardIndex {
   final AtomicLong searchedKeys = new AtomicLong();
 
   private volatile IndexParts parts = IndexParts.NONE;
+
+  /**
+   * Stored runs that follow a lost one, by rank. They prove nothing until the gap has been built
+   * again, and they rejoin the parts.
+   */
+  private volatile List<IndexRun> stranded = List.of();
+
   private volatile @Nullable View lastView;
   private volatile Head indexedThrough;
   private @Nullable Permits building;
@@ -71,6 +87,24 @@ final class ShardIndex {
   /** The level's slices, and then the young runs. */
   List<IndexRun> runs() {
     return parts.runs();
+  }
+
+  List<IndexRun> stranded() {
+    return stranded;
+  }
+
+  /** Those whose files must stay, all as of one moment. */
+  synchronized List<IndexRun> runsToKeep() {
+    return Stream.concat(runs().stream(), stranded.stream()).toList();
+  }
+
+  private long endOfGap(IndexParts current) {
+    for (IndexRun run : stranded) {
+      if (run.firstRank() > current.end().rank()) {
+        return run.firstRank();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Adds the tables that every probe needs before it can read a page of entries or a string. */
@@ -113,7 +147,7 @@ final class ShardIndex {
   View view(DictionarySpec spec, Chain chain) {
     View known = lastView;
     boolean sameChain = known != null && known.ranks.chain() == chain;
-    if (known != null && sameChain && known.parts == parts) {
+    if (known != null && sameChain && known.parts == parts && known.endOfGap == endOfGap(parts)) {
       return known;
     }
     Ranks ranks = known != null && sameChain ? known.ranks : new Ranks(chain);
@@ -124,7 +158,8 @@ final class ShardIndex {
         if (current.end().rank() >= ranks.count()) {
           indexedThrough = chain.through();
         }
-        View view = new View(ranks, current, current.lacksASlice() ? 0 : shared.rank());
+        View view =
+            new View(ranks, current, current.lacksASlice() ? 0 : shared.rank(), endOfGap(current));
         lastView = view;
         return view;
       }
@@ -139,8 +174,8 @@ final class ShardIndex {
   static List<IndexRun> build(DictionarySpec spec, View view, long size, RunOutput output) {
     Boundary start = view.end();
     int shard = view.ranks.placeOf(start.rank()).slab().header().shard();
-    RunBuilder builder = new RunBuilder(output, shard, start);
-    for (long end = view.ranks.countThrough(size); start.rank() < end; ) {
+    RunBuilder builder = new RunBuilder(output, shard, start, view.endOfGap);
+    for (long end = start.rank() + view.unindexed(size); start.rank() < end; ) {
       Ranks.Place place = view.ranks.placeOf(start.rank());
       SlabCheck.index(spec, place, start, builder);
       start = new Boundary(place.end(), place.link().digest());
@@ -176,6 +211,31 @@ final class ShardIndex {
       bareWork.set(0);
     }
     parts = new IndexParts(parts.level(), List.copyOf(changed));
+    rejoin();
+  }
+
+  /** Takes back the stranded runs that now follow the parts, and forgets those that they pass. */
+  private void rejoin() {
+    while (!stranded.isEmpty() && stranded.getFirst().firstRank() <= end().rank()) {
+      IndexRun run = stranded.getFirst();
+      stranded = stranded.subList(1, stranded.size());
+      if (end().equals(new Boundary(run.firstRank(), run.parentDigest()))) {
+        parts = parts.followedBy(run);
+      }
+    }
+  }
+
+  /** Takes a run that was found on the disk. They come by rank, and the longest first. */
+  synchronized void addFound(IndexRun run) {
+    if (run.isSlice() || run.firstRank() <= end().rank()) {
+      add(run);
+    } else {
+      stranded = Stream.concat(stranded.stream(), Stream.of(run)).toList();
+    }
+  }
+
+  synchronized void forgetStranded() {
+    stranded = List.of();
   }
 
   /** Takes an outline that was found on the disk, the newest first and before any run. */
@@ -218,16 +278,23 @@ final class ShardIndex {
   /** Forgets the part that covers a rank, and those after it. */
   synchronized void dropFrom(long rank) {
     boolean inLevel = rank < parts.endOfLevel().rank();
+    forgetStranded();
     keepOnly(inLevel ? IndexParts.NONE : parts.without(run -> run.endRank() > rank));
   }
 
-  /** Forgets what is damaged, and all that can't be used or built again without it. */
+  /** Forgets what is damaged, and strands the runs that follow it. */
   synchronized void drop(DamagedRun damage) {
+    List<IndexRun> before = Stream.concat(parts.young().stream(), stranded.stream()).toList();
     Optional<OldLevel> level = parts.level().flatMap(it -> it.withoutOutline(damage::concerns));
     keepOnly(
         level.isPresent() == parts.level().isPresent()
             ? new IndexParts(level, parts.young()).without(damage::concerns)
             : IndexParts.NONE);
+    stranded =
+        before.stream()
+            .filter(run -> run.firstRank() > end().rank())
+            .filter(run -> run.file().isPresent() && !damage.concerns(run))
+            .toList();
   }
 
   private void keepOnly(IndexParts kept) {

@@ -154,6 +154,71 @@ class IndexTest {
     assertThat(rebuilt).isGreaterThan((int) (bits - 8 * PAGE_BYTES));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBadPageCostsOnlyItsOwnRun(boolean foundByTheScrub) {
+    reference = new Reference(4, 64, 1);
+    replica = new TestReplica(reference, 1);
+    for (int count : new int[] {40_000, 2000, 100}) {
+      load(count);
+      replica.index();
+    }
+    replica.tidy();
+    IndexFile file = runs().getFirst().file().orElseThrow();
+    replica.disk.flip(file.name(), 1000);
+    replica.restart();
+    List<IndexRun> before = allRuns();
+    assertThat(before).hasSizeGreaterThanOrEqualTo(8);
+    if (foundByTheScrub) {
+      replica.holdings.checks().renewDamagedIndexes(_ -> {});
+    }
+    replica.assertAnswers(reference.head());
+    assertThat(allRuns()).filteredOn(before::contains).hasSize(before.size() - 1);
+    replica.index();
+    assertThat(indexFiles()).doesNotContain(file.name());
+    replica.restart();
+    replica.assertAnswers(reference.head());
+  }
+
+  private List<IndexRun> allRuns() {
+    return replica.holdings.shards().stream().flatMap(it -> it.index.runs().stream()).toList();
+  }
+
+  @Test
+  void theRunsAfterALostFileOutlastARestart() {
+    load(30_000);
+    replica.index();
+    String oldest = indexFiles().getFirst();
+    load(2000);
+    replica.index();
+    replica.tidy();
+    replica.disk.delete(oldest);
+    List<String> later = indexFiles();
+    replica.restart();
+    replica.index();
+    assertThat(indexFiles()).containsAll(later).hasSize(2);
+    assertFindsAll();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1000, 5000})
+  void theLaterRunsOfALostHistoryNeverRejoin(int firstRank) {
+    TestReplica lost = new TestReplica(new Reference(1, 64, 1), 2);
+    TestReplica.load(numbered(0, firstRank), lost);
+    lost.index();
+    lost.files(IndexFile.SUFFIX).forEach(lost.disk::delete);
+    TestReplica.load(numbered(firstRank, firstRank + 20), lost);
+    lost.index();
+    String foreign = lost.files(IndexFile.SUFFIX).getFirst();
+    load(1000, 20, 1000);
+    replica.disk.moveFrom(lost.disk, foreign);
+    replica.restart();
+    assertThat(replica.holdings.shard(0).index.stranded()).hasSize(1);
+    assertFindsAll();
+    replica.index();
+    assertThat(indexFiles()).doesNotContain(foreign);
+  }
+
   /** A checksum is linear, so a bit can be flipped under it without knowing the salt. */
   private static void flipInFirstPage(byte[] bytes, int bit) {
     int salt = Bytes.getInt(bytes, CHECKED_BYTES) ^ Bytes.checksum(bytes, 0, CHECKED_BYTES);

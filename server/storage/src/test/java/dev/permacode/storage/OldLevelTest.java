@@ -295,6 +295,35 @@ class OldLevelTest {
     assertFindsAll();
   }
 
+  private void spoilEverySlice() {
+    IntStream.range(0, level().slices().size())
+        .forEach(number -> replica.disk.flip(fileOfSlice(number), 1000));
+    replica.restart();
+  }
+
+  @Test
+  void aFoldGoesOnPastBadSlices() {
+    load(40_000);
+    fold(4000);
+    load(8000);
+    replica.index();
+    spoilEverySlice();
+    int[] files = {0};
+    replica.disk.afterRename = () -> files[0]++;
+    replica.holdings.indexUpkeep().folds().runSome(FoldPolicy.early(4000), _ -> true, 1, _ -> {});
+    assertThat(level().end().rank()).isEqualTo(loaded);
+    assertThat(files[0]).as("each slice twice, and two outlines").isEqualTo(2 * 16 + 2);
+    assertFindsAll();
+  }
+
+  @Test
+  void oneSearchOutlastsAnyNumberOfBadSlices() {
+    load(40_000);
+    fold(4000);
+    spoilEverySlice();
+    assertFindsAll();
+  }
+
   @Test
   void aLostOutlineIsCopiedFromItsSpare() {
     load(20_000, 20_000);

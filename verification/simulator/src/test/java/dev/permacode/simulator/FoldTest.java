@@ -9,11 +9,15 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Settings;
+import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.DiskError;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.index.IndexFile;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -209,6 +213,38 @@ class FoldTest {
         .hasSameSizeAs(before)
         .filteredOn(before::contains)
         .hasSize(before.size() - 1);
+  }
+
+  private void spoilSlices(Host host, List<String> files) {
+    for (String name : files) {
+      if (Bytes.getInt(host.drive().bytesOf(name), 0) == 0) {
+        host.drive().damage(name, new Damage(Damage.Shape.BIT_FLIPS, 20, 21));
+        flips++;
+      }
+    }
+    host.drive().flipCachedBits(100);
+  }
+
+  @Test
+  void aFoldMeetsBadSlices() {
+    long[] first = loadAndFold(STRINGS);
+    Map<Host, List<String>> older = new HashMap<>();
+    scene.cluster.hosts().forEach(host -> older.put(host, indexFiles(host)));
+    beforeIndexOperations(
+        (host, operation) -> {
+          if (operation.equals("create")) {
+            Optional.ofNullable(older.remove(host)).ifPresent(files -> spoilSlices(host, files));
+          }
+        });
+    long[] second = loadAndFold(STRINGS + 8);
+    assertThat(flips).isEqualTo(3 * SLICES);
+    for (Host host : scene.cluster.hosts()) {
+      assertThat(indexFiles(host)).hasSize(SLICES + OUTLINES);
+      host.process().kill();
+      assertThat(load(STRINGS + 8)).isEqualTo(second).startsWith(first);
+      host.startIfDown();
+      scene.awaitStatus(ClusterStatus::ready);
+    }
   }
 
   @Test

@@ -55,6 +55,14 @@ final class IndexPlants {
                   "Bytes.checksum(bytes, 0, length + Integer.BYTES) == Bytes.checksum(stamp(salt, number))",
                   "true")),
           new Plant(
+              "R4 the runs after a bad one are used across the gap",
+              "test WrongIndexTest aBadRunIsRebuiltAndTheLaterOnesStay",
+              new Edit("storage.IndexParts", "takeWhile(lost.negate())", "filter(lost.negate())"),
+              new Edit(
+                  "storage.SecondSearch",
+                  "runs.get(probes.size()).firstRank() != reached",
+                  "false")),
+          new Plant(
               "R4 the index of another history is used",
               "test WrongIndexTest everyStoredCopyIsOfAnotherHistory",
               new Edit(

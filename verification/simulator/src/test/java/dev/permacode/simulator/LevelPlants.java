@@ -55,6 +55,19 @@ final class LevelPlants {
               "test FoldTest foldsLeaveEachNodeOneLevel",
               new Edit("storage.Indexes", "mayHaveUnusedFiles |= files.add(outline.file());", "")),
           new Plant(
+              "a trial of the disk counts reads that have failed",
+              "test TriedDiskTest aTrialWhoseReadsFailSetsNoPrice",
+              new Edit("storage.cache.DiskTrial", "if (failed.get()) {", "if (false) {")),
+          new Plant(
+              "a trial of the disk counts though a load has disturbed it",
+              "test TriedDiskTest aTrialBesideALoadsReadsSetsNoPrice",
+              new Edit("storage.cache.DiskTrial", "foreign * OWN_PER_FOREIGN <= count", "true")),
+          new Plant(
+              "R4 a fold goes on without the entries of a bad slice",
+              "test FoldTest aFoldMeetsBadSlices",
+              new Edit("storage.Fold", "number, List.of(rebuilt),", "number, List.of(),"),
+              new Edit("storage.index.LevelBuilder", "() -> requireSound(written)", "() -> {}")),
+          new Plant(
               "R4 a fold forgets the earlier level's entries",
               new Edit(
                   "storage.index.LevelBuilder",

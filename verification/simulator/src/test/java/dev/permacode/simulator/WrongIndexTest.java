@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A dictionary of one string, which must keep its code whatever its index says (R4). */
@@ -136,6 +137,34 @@ class WrongIndexTest {
         .hosts()
         .forEach(host -> restartWithIndex(host, indexOf(source), bytesOfIndex(source)));
     assertThat(load("apple")).isOne();
+  }
+
+  private long[] loadFirst(int count) {
+    List<String> values = IntStream.range(0, count).mapToObj(i -> "id-" + i).toList();
+    long[] codes = client.call(_ -> ids.load(Strings.of(values))).codes().array();
+    scene.world.runFor(UNTIL_SAVED);
+    return codes;
+  }
+
+  @Test
+  void aBadRunIsRebuiltAndTheLaterOnesStay() {
+    loadFirst(3000);
+    List<String> oldest = scene.cluster.hosts().stream().map(WrongIndexTest::indexOf).toList();
+    long[] codes = loadFirst(3100);
+    List<String> later =
+        scene.host(0).drive().names().stream()
+            .filter(name -> name.endsWith(IndexFile.SUFFIX) && !oldest.contains(name))
+            .toList();
+    for (int node = 0; node < oldest.size(); node++) {
+      Host host = scene.host(node);
+      host.process().kill();
+      host.drive().damage(oldest.get(node), new Damage(Damage.Shape.BIT_FLIPS, 18, 19));
+      host.startIfDown();
+    }
+    scene.awaitStatus(ClusterStatus::ready);
+    assertThat(loadFirst(3100)).isEqualTo(codes);
+    assertThat(later).hasSize(1);
+    assertThat(scene.host(0).drive().names()).containsAll(later).doesNotContain(oldest.getFirst());
   }
 
   @Test

@@ -4,8 +4,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run or an outline can't be used, and nor can anything else in its file. No string is lost by
- * that: its user drops it, and builds another.
+ * A run can't be used, or nothing in a file can. No string is lost by that: its user drops what is
+ * damaged, and builds it again.
  */
 public final class DamagedRun extends RuntimeException {
 
@@ -14,6 +14,7 @@ public final class DamagedRun extends RuntimeException {
   private final transient @Nullable IndexRun run;
   private final transient @Nullable IndexFile file;
 
+  /** The file is given only if all of it is lost. */
   DamagedRun(@Nullable IndexRun run, @Nullable IndexFile file, String message) {
     super(message);
     this.run = run;

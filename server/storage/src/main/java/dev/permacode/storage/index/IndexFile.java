@@ -11,8 +11,10 @@ import dev.permacode.storage.cache.Priority;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of runs, of any of one dictionary's shards, or of one {@link LevelOutline}, and
@@ -29,6 +31,9 @@ public final class IndexFile {
   final CachedFile bytes;
 
   private volatile String name;
+
+  /** The first of its runs that was found damaged. */
+  private volatile @Nullable IndexRun badRun;
 
   IndexFile(String name, CachedFile bytes) {
     this.name = name;
@@ -85,6 +90,17 @@ public final class IndexFile {
     }
   }
 
+  /** Notes a damaged run. The others have checks of their own, but a second fault ends the file. */
+  synchronized boolean mayKeepAllBut(IndexRun run) {
+    badRun = badRun == null ? run : badRun;
+    return run.equals(badRun);
+  }
+
+  /** Its other runs should then be copied, or a restart would find the bad one again. */
+  public boolean hasABadRun() {
+    return badRun != null;
+  }
+
   DamagedRun damaged(String fault) {
     return new DamagedRun(null, this, "The index in file " + name + " " + fault + ".");
   }
@@ -101,7 +117,7 @@ public final class IndexFile {
           pace.accept(some.length);
           cache.inTurn(
               Priority.UPKEEP, some.length, () -> stored.read(position, some, 0, some.length));
-          requireSound(some, pages.salt, first);
+          requireSound(some, pages, first);
         }
       }
     } catch (PermacodeException e) {
@@ -113,28 +129,34 @@ public final class IndexFile {
   }
 
   /** Pages in a row, whose checksums have this salt and their numbers from 0. */
-  private record Pages(long position, int count, long salt) {}
+  private record Pages(long position, int count, long salt, Function<String, DamagedRun> damage) {}
 
-  private static List<Pages> pagesOf(Parts parts) {
+  private List<Pages> pagesOf(Parts parts) {
     Stream<WordTable> tables =
         Stream.concat(
             parts.runs.stream().filter(IndexRun::isSlice).map(run -> new SliceGuide(run).table),
             parts.outline.stream().flatMap(outline -> outline.tables().stream()));
     return Stream.concat(
             parts.runs.stream()
-                .map(run -> new Pages(run.position(), run.header.pages(), run.header.salt())),
+                .map(
+                    run ->
+                        new Pages(
+                            run.position(), run.header.pages(), run.header.salt(), run::damaged)),
             tables.map(
                 table ->
                     new Pages(
-                        table.position(), (int) (table.bytes() / RunPage.BYTES), table.salt())))
+                        table.position(),
+                        (int) (table.bytes() / RunPage.BYTES),
+                        table.salt(),
+                        this::damaged)))
         .toList();
   }
 
-  private void requireSound(byte[] pages, long salt, int first) {
-    for (int at = 0; at < pages.length; at += RunPage.BYTES) {
-      byte[] page = Arrays.copyOfRange(pages, at, at + RunPage.BYTES);
-      if (!RunPage.isSound(page, RunPage.CHECKSUM_AT, salt, first + at / RunPage.BYTES)) {
-        throw damaged("has a bad page");
+  private static void requireSound(byte[] some, Pages pages, int first) {
+    for (int at = 0; at < some.length; at += RunPage.BYTES) {
+      byte[] page = Arrays.copyOfRange(some, at, at + RunPage.BYTES);
+      if (!RunPage.isSound(page, RunPage.CHECKSUM_AT, pages.salt, first + at / RunPage.BYTES)) {
+        throw pages.damage.apply("has a bad page");
       }
     }
   }

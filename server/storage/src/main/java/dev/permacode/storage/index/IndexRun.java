@@ -241,6 +241,9 @@ public final class IndexRun {
 
   public DamagedRun damaged(String fault) {
     String place = file == null ? "" : " in file " + file.name();
-    return new DamagedRun(this, file, "The index of shard " + shard() + place + " " + fault + ".");
+    return new DamagedRun(
+        this,
+        file == null || file.mayKeepAllBut(this) ? null : file,
+        "The index of shard " + shard() + place + " " + fault + ".");
   }
 }

@@ -13,7 +13,6 @@ import java.util.function.LongConsumer;
 public final class LevelBuilder implements SegmentSink {
 
   private final int shard;
-  private final Optional<OldLevel> earlier;
   private final Boundary end;
   private final LevelOutlineBuilder outline;
   private final SliceSorter sorter;
@@ -31,7 +30,6 @@ public final class LevelBuilder implements SegmentSink {
       Boundary end,
       int batch) {
     this.shard = shard;
-    this.earlier = earlier;
     this.end = end;
     this.outline = new LevelOutlineBuilder(scratch, earlier.map(OldLevel::outline));
     this.sorter = new SliceSorter(scratch, shard, slicing, end, batch);
@@ -71,9 +69,12 @@ public final class LevelBuilder implements SegmentSink {
     sorter.endInput();
   }
 
-  /** The output has yet to finish it. */
-  public IndexRun writeSlice(int number, RunOutput output, LongConsumer pace) {
-    List<IndexRun> old = earlier.map(level -> level.slice(number)).stream().toList();
+  /**
+   * The output has yet to finish it.
+   *
+   * @param old the earlier level's slice, if there is such a level
+   */
+  public IndexRun writeSlice(int number, List<IndexRun> old, RunOutput output, LongConsumer pace) {
     IndexRun slice = sorter.merge(number, old, stretches, output, pace);
     sliceSums[number] = slice.header.sum();
     entries += slice.count();

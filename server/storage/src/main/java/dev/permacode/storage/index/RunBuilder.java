@@ -17,6 +17,7 @@ public final class RunBuilder implements SegmentSink {
 
   private final RunOutput output;
   private final int shard;
+  private final long endRank;
   private final List<IndexRun> built = new ArrayList<>();
   private final Pairs entries = new Pairs();
   private Outline.Builder outline = new Outline.Builder();
@@ -26,8 +27,15 @@ public final class RunBuilder implements SegmentSink {
   private int segmentStart;
   private int count;
   private long sum;
+  private boolean isPastEnd;
 
   public RunBuilder(RunOutput output, int shard, Boundary start) {
+    this(output, shard, start, Long.MAX_VALUE);
+  }
+
+  /** It ignores the segments that begin at or after the end. */
+  public RunBuilder(RunOutput output, int shard, Boundary start, long endRank) {
+    this.endRank = endRank;
     this.output = output;
     this.shard = shard;
     this.start = start;
@@ -35,7 +43,10 @@ public final class RunBuilder implements SegmentSink {
 
   @Override
   public void beginSegment(int length) {
-    if (count + (long) length > MOST_TO_SORT) {
+    isPastEnd = start.rank() + count >= endRank;
+    if (isPastEnd) {
+      return;
+    } else if (count + (long) length > MOST_TO_SORT) {
       endRun();
     }
     if (length > MOST_TO_SORT) {
@@ -47,7 +58,7 @@ public final class RunBuilder implements SegmentSink {
 
   @Override
   public void add(long[] hashes, int from, int to, int shards) {
-    for (int next = from, end; next < to; next = end) {
+    for (int next = from, end; next < to && !isPastEnd; next = end) {
       int sinceFence = (count - segmentStart) % Outline.FENCE_GAP;
       if (sinceFence == 0 && count > segmentStart) {
         outline.addFence((int) KeyedHash.placeInRange(hashes[next], shards));
@@ -75,7 +86,9 @@ public final class RunBuilder implements SegmentSink {
 
   @Override
   public void endSegment(long shardDigest) {
-    outline.add(count - segmentStart, shardDigest);
+    if (!isPastEnd) {
+      outline.add(count - segmentStart, shardDigest);
+    }
   }
 
   /** Adds a whole segment, by its {@link DraftRun}. */

@@ -109,7 +109,8 @@ public final class SliceSorter {
   }
 
   /**
-   * Writes a slice, which the output has yet to finish.
+   * Writes a slice, which the output has yet to finish. If an input is damaged, it can be asked
+   * again.
    *
    * @param earlier slices of the same hashes, whose entries it takes too
    * @param stretchCount the level's
@@ -118,7 +119,6 @@ public final class SliceSorter {
   public IndexRun merge(
       int slice, List<IndexRun> earlier, int stretchCount, RunOutput output, LongConsumer pace) {
     List<IndexRun> inputs = Stream.concat(earlier.stream(), piles[slice].sorted.stream()).toList();
-    piles[slice] = new Pile();
     List<RunScan> scans =
         inputs.stream().map(run -> new RunScan(run, PAGES_AHEAD / inputs.size())).toList();
     int count = Math.toIntExact(inputs.stream().mapToLong(IndexRun::count).sum());
@@ -127,25 +127,28 @@ public final class SliceSorter {
     long stepBytes = inputs.stream().mapToLong(IndexRun::bytes).sum() / steps;
     Pairs entries = new Pairs();
     long sum = 0;
+    long tallied = 0;
     for (int step = 1; step <= steps; step++) {
       pace.accept(stepBytes);
       for (RunScan scan : scans) {
         sum += scan.takeBelow(RunScan.endOfStep(step, steps), entries);
       }
-      addToTally(slice, entries);
+      tallied += tallyOf(slice, entries);
       writer.drain(entries);
     }
     scans.forEach(RunScan::requireSound);
+    piles[slice] = new Pile();
+    tally += tallied;
     return writer.finishSlice(shard, placeOf(slice), end.digest(), sum);
   }
 
-  private void addToTally(int slice, Pairs entries) {
+  private long tallyOf(int slice, Pairs entries) {
     long added = slicing.startOf(slice) * entries.count();
     long[] array = entries.array();
     for (int i = 0, count = entries.count(), bits = slicing.bits(); i < count; i++) {
       added += (Pairs.first(array[i]) >>> bits) + Pairs.second(array[i]);
     }
-    tally += added;
+    return added;
   }
 
   /**

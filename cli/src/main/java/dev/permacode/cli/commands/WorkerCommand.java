@@ -159,6 +159,7 @@ final class WorkerCommand implements Callable<Integer> {
             var _ =
                 new ReadyConnections(
                     client.context().transport(),
+                    Integer.MAX_VALUE,
                     () -> status.get().workers().stream().map(WorkerStatus::address).toList())) {
           awaitSignalOrRestart(worker::isIdle);
         }

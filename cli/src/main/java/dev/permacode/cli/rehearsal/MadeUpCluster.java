@@ -10,13 +10,19 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyTransport;
+import dev.permacode.pipeline.dataset.TableStores;
+import dev.permacode.pipeline.worker.Roots;
+import dev.permacode.pipeline.worker.Worker;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.NodeProcess;
 import dev.permacode.server.priority.Compilers;
 import dev.permacode.storage.VolatileDisk;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +42,7 @@ public final class MadeUpCluster implements AutoCloseable {
 
   private static final long CACHE_BYTES = 64 << 20;
 
-  private final UnloggedScheduler scheduler = new UnloggedScheduler();
+  private final Scheduler scheduler;
   private final List<NodeProcess> nodes = new ArrayList<>();
   private final NettyTransport transport;
   private final PortSecurity security;
@@ -45,7 +51,9 @@ public final class MadeUpCluster implements AutoCloseable {
   private final List<Address> addresses = new ArrayList<>();
   final Permacode client;
 
-  MadeUpCluster(PortSecurity security, Duration longestWaitForCompilers) throws IOException {
+  MadeUpCluster(Scheduler scheduler, PortSecurity security, Duration longestWaitForCompilers)
+      throws IOException {
+    this.scheduler = scheduler;
     this.longestWaitForCompilers = longestWaitForCompilers;
     this.security = security;
     this.seed = freeAddress();
@@ -102,6 +110,28 @@ public final class MadeUpCluster implements AutoCloseable {
     Deadline patience = new Deadline(scheduler, longestWaitForCompilers);
     while (compilers.areBusy() && !patience.passed()) {
       scheduler.sleep(LOOK_AT_COMPILERS_EVERY);
+    }
+  }
+
+  /** A worker for this cluster alone, which the caller closes. */
+  Worker startWorker(List<Path> folders, Path spillFolder) throws IOException {
+    List<Location> roots = folders.stream().<Location>map(LocalFile::new).toList();
+    return Worker.unlogged(
+        new Worker.Settings(
+            String.valueOf(folders.getFirst().getFileName()),
+            freeAddress(),
+            security,
+            List.of(seed),
+            ClientOptions.defaults()
+                .withSpillFolder(spillFolder)
+                .withStateFolder(spillFolder.resolve("state")),
+            new Roots(roots, List.of(), List.of(), TableStores.NONE),
+            Runtime.getRuntime().maxMemory()));
+  }
+
+  void awaitWorkers(int count) {
+    while (client.workers().size() < count) {
+      scheduler.sleep(Duration.ofMillis(50));
     }
   }
 

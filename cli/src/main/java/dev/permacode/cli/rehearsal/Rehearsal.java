@@ -13,6 +13,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -32,6 +33,8 @@ public final class Rehearsal implements AutoCloseable {
   /** The made-up cluster takes up to a third of this. */
   private static final long LEAST_HEAP_BYTES = 768 << 20;
 
+  private static final long LARGEST_HEAP_TO_COLLECT = 3L << 30;
+
   /** Time for the other nodes to join, and for a large cache to fill. */
   private static final Duration LATEST_FOR_A_NODE = Duration.ofMinutes(30);
 
@@ -49,6 +52,17 @@ public final class Rehearsal implements AutoCloseable {
   /** What is rehearsed. An interrupt must end it. */
   interface Script {
     void play(MadeUpCluster cluster) throws IOException;
+
+    /**
+     * Plays one small load more, after a collection. The JVM checks each compiled method at its
+     * first call after one, which cost a first hour 35 ms.
+     */
+    default void playEncore(MadeUpCluster cluster) {}
+
+    /** It must be of the class that real work has, or the compiler throws its code away then. */
+    default Scheduler schedulerOn(Executor threads) {
+      return new SystemScheduler(threads);
+    }
   }
 
   private final Scheduler scheduler = new SystemScheduler();
@@ -127,8 +141,12 @@ public final class Rehearsal implements AutoCloseable {
     FutureTask<Boolean> play =
         new FutureTask<>(
             () -> {
-              try (MadeUpCluster cluster = new MadeUpCluster(security, WAIT_FOR_COMPILERS)) {
+              try (MadeUpCluster cluster =
+                  new MadeUpCluster(
+                      script.schedulerOn(new UnloggedThreads()), security, WAIT_FOR_COMPILERS)) {
                 script.play(cluster);
+                collectGarbage();
+                script.playEncore(cluster);
                 return true;
               }
             });
@@ -154,6 +172,13 @@ public final class Rehearsal implements AutoCloseable {
     } finally {
       actor.interrupt();
       awaitEnd(actor);
+    }
+  }
+
+  /** Or the first load would do it. A larger heap has room, and its pause could end a lease. */
+  private static void collectGarbage() {
+    if (Runtime.getRuntime().maxMemory() <= LARGEST_HEAP_TO_COLLECT) {
+      System.gc();
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.cli.commands.Commands;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.security.PortSecurity;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -19,10 +20,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A process only logs that its rehearsal has failed, so nothing else would show a broken one. */
 class RehearsalTest {
+  private static MadeUpCluster newCluster() throws IOException {
+    return new MadeUpCluster(
+        new SystemScheduler(new UnloggedThreads()), PortSecurity.LOOPBACK_ONLY, Duration.ZERO);
+  }
+
   @Test
   void aNodesScriptPlaysToItsEnd() throws IOException {
-    try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY, Duration.ZERO)) {
+    try (MadeUpCluster cluster = newCluster()) {
       new NodeScript(1).play(cluster);
+      new NodeScript(1).playEncore(cluster);
       assertThat(cluster.client.status().history().committed()).isPositive();
       assertThat(cluster.client.list()).isEmpty();
     }
@@ -30,7 +37,7 @@ class RehearsalTest {
 
   @Test
   void aWorkersScriptPlaysToItsEndAndLeavesNoFile(@TempDir Path spill) throws IOException {
-    try (MadeUpCluster cluster = new MadeUpCluster(PortSecurity.LOOPBACK_ONLY, Duration.ZERO)) {
+    try (MadeUpCluster cluster = newCluster()) {
       new WorkerScript(spill, List.of(), Commands::run).play(cluster);
       assertThat(cluster.client.status().history().committed()).isPositive();
       assertThat(cluster.client.list()).isEmpty();

@@ -28,7 +28,7 @@ public class SystemScheduler implements Scheduler {
   /** A worker keeps its threads from one hour to the next. */
   private static final long IDLE_SECONDS = Long.getLong("permacode.idleThreadSeconds", 5);
 
-  private static final Executor SHARED_THREADS = poolOf(SystemScheduler::daemon);
+  protected static final Executor SHARED_THREADS = poolOf(SystemScheduler::daemon);
 
   private final SecureRandom random = new SecureRandom();
   private final Executor threads;
@@ -40,6 +40,11 @@ public class SystemScheduler implements Scheduler {
 
   public SystemScheduler(int parallelism) {
     this(parallelism, SHARED_THREADS);
+  }
+
+  /** {@code threads} must start each task at once. */
+  public SystemScheduler(Executor threads) {
+    this(Runtime.getRuntime().availableProcessors(), threads);
   }
 
   SystemScheduler(int parallelism, Executor threads) {

@@ -52,9 +52,11 @@ final class Frames {
     List<List<P>> shares = new ArrayList<>(byServer.values());
     // Each writer starts at another node, so that many writers don't all queue at the first.
     Collections.rotate(shares, (int) scheduler.randomLong());
+    // To wake a thread for less than a frame costs more than it gains.
+    int hands = (int) Math.min(inFlight, 1 + total / Math.min(MIN_WEIGHT, Math.max(1, maxWeight)));
     List<List<List<P>>> byNode =
-        shares.size() > inFlight
-            ? deal(shares).stream().map(hand -> cut(hand, weight, maxWeight)).toList()
+        shares.size() > hands
+            ? deal(shares, hands).stream().map(hand -> cut(hand, weight, maxWeight)).toList()
             : shares.stream().map(share -> cut(share, weight, target)).toList();
     // Each node has its own threads. Shared ones would pile up at the slowest, and idle the rest.
     int perNode = Math.max(1, inFlight / Math.max(1, byNode.size()));
@@ -71,10 +73,10 @@ final class Frames {
    * A thread waits for a frame's requests together. So every node has its share at once, if memory
    * allows, and searches for it with the other writers'.
    */
-  private <P> List<List<P>> deal(List<List<P>> shares) {
-    List<List<P>> hands = Stream.<List<P>>generate(ArrayList::new).limit(inFlight).toList();
+  private static <P> List<List<P>> deal(List<List<P>> shares, int count) {
+    List<List<P>> hands = Stream.<List<P>>generate(ArrayList::new).limit(count).toList();
     for (int i = 0; i < shares.size(); i++) {
-      hands.get(i % inFlight).addAll(shares.get(i));
+      hands.get(i % count).addAll(shares.get(i));
     }
     return hands;
   }

@@ -13,20 +13,21 @@ import java.util.function.Supplier;
  * would otherwise cost the first hour after a restart more than its rows do.
  */
 public final class ReadyConnections implements AutoCloseable {
-  /** With more nodes, writers go through relays, and need few connections. */
-  private static final int MOST_PEERS = 512;
-
   private static final Duration RENEW_EVERY = Duration.ofSeconds(15);
 
   /** Peers join while a cluster starts, and seldom later. */
   private static final int MOST_RENEWALS_PER_LISTING = 64;
 
   private final Transport transport;
+  private final int mostPeers;
   private final Supplier<List<String>> listing;
   private final Thread thread;
 
-  /** {@code listing} asks the cluster for the peers' addresses. */
-  public ReadyConnections(Transport transport, Supplier<List<String>> listing) {
+  /**
+   * {@code listing} asks the cluster for the peers' addresses. If it has too many, none is dialled.
+   */
+  public ReadyConnections(Transport transport, int mostPeers, Supplier<List<String>> listing) {
+    this.mostPeers = mostPeers;
     this.transport = transport;
     this.listing = listing;
     this.thread = Thread.ofPlatform().daemon().name("ready-connections").start(this::run);
@@ -42,7 +43,7 @@ public final class ReadyConnections implements AutoCloseable {
           // The peers that it knows of stay in use.
         }
         for (int i = 0; i < renewals; i++) {
-          if (peers.size() >= Tree.FAN_OUT && peers.size() <= MOST_PEERS) {
+          if (peers.size() >= Tree.FAN_OUT && peers.size() <= mostPeers) {
             peers.forEach(transport::prepare);
           }
           Thread.sleep(RENEW_EVERY);

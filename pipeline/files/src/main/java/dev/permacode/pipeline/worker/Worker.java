@@ -47,6 +47,10 @@ public final class Worker implements AutoCloseable {
   private static final int JOBS_AT_ONCE = 2;
 
   private static final Duration ABANDONED_AFTER = Duration.ofSeconds(15);
+
+  /** With more, writers go through relays, and need few connections. */
+  private static final int MOST_NODES_REACHED_DIRECTLY = 512;
+
   private static final int FINISHED_JOBS_KEPT = 64;
   private static final long ANNOUNCE_AGAIN_MILLIS = 2_000;
 
@@ -66,6 +70,7 @@ public final class Worker implements AutoCloseable {
       long memoryBytes) {}
 
   private final Settings settings;
+  private final Level levelOfNews;
   private final Scheduler scheduler = new SystemScheduler();
   private final DiskProbe spillProbe;
   private final Map<String, DiskProbe> rootProbes = new HashMap<>();
@@ -88,10 +93,17 @@ public final class Worker implements AutoCloseable {
   private boolean hasWorked;
 
   public Worker(Settings settings, IdleHeap heap) {
-    this(settings, heap, DiskProbe.ofSpillFolder(settings.client.spillFolder()));
+    this(settings, heap, DiskProbe.ofSpillFolder(settings.client.spillFolder()), Level.INFO);
   }
 
-  Worker(Settings settings, IdleHeap heap, DiskProbe spillProbe) {
+  /** For a rehearsal, whose news would pass for that of the process's real worker. */
+  public static Worker unlogged(Settings settings) {
+    DiskProbe probe = DiskProbe.ofSpillFolder(settings.client.spillFolder());
+    return new Worker(settings, new IdleHeap(), probe, Level.TRACE);
+  }
+
+  Worker(Settings settings, IdleHeap heap, DiskProbe spillProbe, Level levelOfNews) {
+    this.levelOfNews = levelOfNews;
     this.spillProbe = spillProbe;
     settings
         .roots
@@ -118,6 +130,7 @@ public final class Worker implements AutoCloseable {
     connections =
         new ReadyConnections(
             transport,
+            MOST_NODES_REACHED_DIRECTLY,
             () -> clusterStatus().nodes().stream().map(ClusterStatus.NodeStatus::address).toList());
     var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 5, 5, TimeUnit.SECONDS);
   }
@@ -147,7 +160,7 @@ public final class Worker implements AutoCloseable {
       now = "The cluster has not heard from this worker. " + e.getMessage();
     }
     if (!now.equals(standing)) {
-      LOG.log(Level.INFO, now);
+      LOG.log(levelOfNews, now);
     }
     standing = now;
     var _ = timers.schedule(this::announce, nextMillis, TimeUnit.MILLISECONDS);

@@ -46,7 +46,7 @@ final class HungDiskTest {
             ClientOptions.defaults().withSpillFolder(folder),
             new Roots(List.of(new LocalFile(folder)), List.of(), List.of()),
             256 << 20);
-    try (Worker worker = new Worker(settings, new IdleHeap(), probe);
+    try (Worker worker = new Worker(settings, new IdleHeap(), probe, System.Logger.Level.INFO);
         NettyTransport ports = new NettyTransport(1);
         Permacode client = Permacode.connect(ports, List.of(), ClientOptions.defaults());
         Team team =

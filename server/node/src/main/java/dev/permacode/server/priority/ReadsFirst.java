@@ -26,6 +26,11 @@ public final class ReadsFirst extends SystemScheduler {
   private volatile long giveWayUntilNanos = nanoTime();
 
   ReadsFirst(Duration afterUrgentWork) {
+    this(afterUrgentWork, SHARED_THREADS);
+  }
+
+  private ReadsFirst(Duration afterUrgentWork, Executor usualThreads) {
+    super(usualThreads);
     this.afterUrgentWork = afterUrgentWork;
     ThreadPoolExecutor starter =
         new ThreadPoolExecutor(
@@ -48,9 +53,14 @@ public final class ReadsFirst extends SystemScheduler {
 
   /** One that treats all work alike, if loads would otherwise give way to other programs too. */
   public static Scheduler whereItIsSafe() {
+    return whereItIsSafe(SHARED_THREADS);
+  }
+
+  /** The same, with other threads for all work that neither is urgent nor gives way. */
+  public static Scheduler whereItIsSafe(Executor usualThreads) {
     return ProcessorShare.isOwn(Path.of("/"))
-        ? new ReadsFirst(AFTER_URGENT_WORK)
-        : new SystemScheduler();
+        ? new ReadsFirst(AFTER_URGENT_WORK, usualThreads)
+        : new SystemScheduler(usualThreads);
   }
 
   @Override

@@ -60,7 +60,7 @@ final class Shards {
   /** Whether the last staging failed for want of room. */
   volatile boolean outOfRoom;
 
-  private Topology placedBy;
+  private volatile Topology placedBy;
   private volatile Layout layout;
   private volatile long movesChangedNanos;
 
@@ -160,6 +160,12 @@ final class Shards {
       }
     }
     return layout;
+  }
+
+  /** Whether {@link #layout} has nothing to do. */
+  @SuppressWarnings("ReferenceEquality") // As there.
+  boolean isPlaced() {
+    return machine.membership().topology() == placedBy;
   }
 
   /** The one by which the shards are placed now. */

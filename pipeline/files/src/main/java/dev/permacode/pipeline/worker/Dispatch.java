@@ -27,10 +27,11 @@ final class Dispatch<R> {
   /** So that a batch that kills workers doesn't kill them all. */
   private static final int MOST_FAILURES = 5;
 
-  private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  /** Only a worker that has nothing else to do repeats a batch, so this can be short. */
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A worker is slow once it has taken this many times as long as most do for so many bytes. */
-  private static final int SLOW = 3;
+  private static final int SLOW = 2;
 
   /** Another worker then does the batch too, which costs only work. */
   private static final long LONGEST_STILL_NANOS = Duration.ofSeconds(10).toNanos();

@@ -41,6 +41,7 @@ final class Team implements AutoCloseable {
   /** Where others stand idle, one of them then does its batch too. */
   private static final Duration FALTERS_AFTER = Duration.ofMillis(150);
 
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(25);
   private static final Duration SILENT_AFTER = Duration.ofMillis(1500);
 
   private static final Duration TO_HEAR_OF_THE_END = Duration.ofMillis(300);
@@ -152,7 +153,7 @@ final class Team implements AutoCloseable {
 
   /** Returns when something may have changed, or a moment has passed. */
   void awaitNews() throws InterruptedException {
-    var _ = news.tryAcquire(100, TimeUnit.MILLISECONDS);
+    var _ = news.tryAcquire(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
     news.drainPermits();
   }
 

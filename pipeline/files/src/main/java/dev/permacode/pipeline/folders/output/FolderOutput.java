@@ -337,10 +337,12 @@ final class FolderOutput implements Output {
       if (!isStale(change) && append(change, keepsEarlierFiles(change, beforeDrafts))) {
         return;
       }
-      // All parts of a load are released at one moment, and must take turns.
-      long rivals = Math.min(1L << Math.min(losses, 20), request.part().count() + 1L) - 1;
+      // All parts of a load are released at one moment, and must take turns. Only those that have
+      // yet to publish count, or the last few would sleep the longest with nobody in their way.
+      long unpublished = change.notesOfOtherParts().map(Note::part).distinct().count();
+      long rivals = Math.min((1L << Math.min(losses, 20)) - 1, Math.max(1, unpublished));
       Duration attempt = Collections.min(List.of(outlet.scheduler.since(startNanos), LONGEST_TURN));
-      outlet.scheduler.sleep(outlet.scheduler.randomUpTo(attempt.multipliedBy(2 * rivals)));
+      outlet.scheduler.sleep(outlet.scheduler.randomUpTo(attempt.multipliedBy(rivals)));
     }
   }
 

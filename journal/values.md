@@ -109,6 +109,8 @@ No rule of the bytes alone is right for every cell, so the choice is which cells
 | Letters of one case, digits and separators, with any three other characters | 1 in 500 million | |
 | **The same, if a capital among small letters starts a word** | 1 in 700 million | Kept. With four other characters it is 1 in 180 million. |
 
+A second reader (a model) saw that this gives `NotAvailable(12)` a code even in a CSV file, where it had been invalid. A column's type doesn't depend on the batch either, so `Strings` now says whether it is text. In text, all readable UTF-8 is invalid, and the table is only for columns of bytes.
+
 Whether the dictionary already has digests was not used, since the order of calls would then decide. A cell with a UUID's version is never text, so no real UUID is lost, and `José.Müller123` gets a code.
 A cell whose UUID is held is always that UUID, so no id that an earlier release let in loses its code.
 

@@ -10,4 +10,4 @@
 
 **Test:** `CanonizerTest`: `aCellIsReadAlikeHoweverTheRowsAreCut`, `rawDigestsAreIdsAloneAndBesideText` and `junkOfSixteenBytesIsInvalidInAnyCompany`.
 
-**Cost:** In a large batch of digests, one in 700 million is now invalid, where it was one in 1.3 billion. Among UUIDs in text, junk of exactly 16 bytes that has many signs now gets a code.
+**Cost:** In a large batch of digests, one in 700 million is now invalid, where it was one in 1.3 billion. In a column of bytes, junk of exactly 16 bytes that has many signs now gets a code.

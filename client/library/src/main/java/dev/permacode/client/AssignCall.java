@@ -68,7 +68,7 @@ final class AssignCall {
         kept.addAll(cells, row, row + 1);
       }
     }
-    return new Rows(kept, invalid.cardinality());
+    return new Rows(kept.typedLike(cells), invalid.cardinality());
   }
 
   /** A cell that the rule can't even read fails its whole batch, so halves are tried to find it. */
@@ -93,7 +93,7 @@ final class AssignCall {
   private static Strings slice(Strings cells, int from, int to) {
     Strings some = new Strings();
     some.addAll(cells, from, to);
-    return some;
+    return some.typedLike(cells);
   }
 
   void complete(Codes codes, long invalid, Snapshot version) {

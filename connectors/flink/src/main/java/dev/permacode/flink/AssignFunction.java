@@ -48,7 +48,7 @@ public final class AssignFunction extends AsyncScalarFunction {
       String dictionary,
       String mark,
       @DataTypeHint(value = "STRING", bridgedTo = StringData.class) @Nullable StringData id) {
-    eval(result, dictionary, mark, id == null ? null : id.toBytes());
+    pass(codesOf(dictionary, mark).codeOfText(id == null ? null : id.toBytes()), result);
   }
 
   public void eval(

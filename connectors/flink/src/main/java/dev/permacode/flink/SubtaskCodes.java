@@ -55,6 +55,16 @@ final class SubtaskCodes implements AutoCloseable {
         : codeOf(cell -> cell.add(id, 0, id.length));
   }
 
+  CompletableFuture<@Nullable Long> codeOfText(byte @Nullable [] id) {
+    return id == null
+        ? CompletableFuture.completedFuture(null)
+        : codeOf(
+            cell -> {
+              cell.add(id, 0, id.length);
+              cell.markAsText();
+            });
+  }
+
   private CompletableFuture<@Nullable Long> codeOf(Consumer<Strings> id) {
     Strings cell = new Strings(1, 0);
     try {

@@ -28,6 +28,9 @@ public final class Strings {
   private int count;
   private @Nullable BitSet nulls;
 
+  /** How many of the values are known to be text. */
+  private int texts;
+
   /** The words of each value's {@link Label}, as far as any has one. */
   private long @Nullable [] labels;
 
@@ -169,6 +172,23 @@ public final class Strings {
       throw PermacodeException.invalid("A value holds half of a UTF-16 surrogate pair.");
     }
     add(encoded, 0, encoded.length);
+    texts++;
+  }
+
+  /** Says that the values so far are from a column of text, and not of bytes. Returns this. */
+  public Strings markAsText() {
+    texts = count - nullCount();
+    return this;
+  }
+
+  /** Whether every value was added as a {@link String}, or has been marked as text. */
+  public boolean isText() {
+    return texts + nullCount() == count;
+  }
+
+  /** Marks a copy of the other list's values as text, if those are. Returns this. */
+  public Strings typedLike(Strings original) {
+    return original.isText() ? markAsText() : this;
   }
 
   public void addNull() {
@@ -346,6 +366,7 @@ public final class Strings {
   /** Empties the list and keeps its memory. */
   public void clear() {
     count = 0;
+    texts = 0;
     nulls = null;
     labels = null;
   }

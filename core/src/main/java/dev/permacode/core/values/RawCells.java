@@ -5,9 +5,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Tells raw UUIDs from text of 16 bytes, each by its own bytes, so that no value's code depends on
- * the rows that come with it. Text is only what a raw id all but never is: no UUID that has a
- * version, and one random digest in 700 million (journal/values.md).
+ * Tells raw UUIDs from text of 16 bytes, each by its own bytes and its column's type, so that no
+ * value's code depends on the rows that come with it. A UUID that has a version is never text. In a
+ * column of bytes, one random digest in 700 million is (journal/values.md).
  */
 final class RawCells {
   /** One more would make text of four times as many digests. */
@@ -25,19 +25,38 @@ final class RawCells {
   /** The cells of 16 bytes that read as text. */
   static Set<String> textsIn(Strings cells) {
     Set<String> texts = new LinkedHashSet<>();
+    byte[] bytes = cells.bytes();
+    boolean isTextColumn = cells.isText();
     for (int row = 0; row < cells.count(); row++) {
-      if (cells.length(row) == Uuids.BYTES && isText(cells.bytes(), cells.start(row))) {
+      int start = cells.start(row);
+      if (cells.length(row) == Uuids.BYTES
+          && !Uuids.hasVersion(bytes, start)
+          && !Uuids.isGuid(bytes, start)
+          && (isWords(bytes, start) || (isTextColumn && isReadable(bytes, start)))) {
         texts.add(Cells.of(cells, row));
       }
     }
     return texts;
   }
 
+  private static boolean isReadable(byte[] bytes, int start) {
+    for (int at = start; at < start + Uuids.BYTES; at++) {
+      if (isControl(bytes[at])) {
+        return false;
+      }
+    }
+    return Cells.isUtf8(bytes, start, start + Uuids.BYTES);
+  }
+
+  private static boolean isControl(byte next) {
+    return next >= 0 && Character.isISOControl(next) && "\t\r\n".indexOf(next) < 0;
+  }
+
   /**
-   * Text is letters, digits and separators. If its letters are in one case it may have a few odd
-   * characters too, and among small letters a capital that starts a word is one of those.
+   * Words are letters, digits and separators. If the letters are in one case they may have a few
+   * odd characters too, and among small letters a capital that starts a word is one of those.
    */
-  private static boolean isText(byte[] bytes, int start) {
+  private static boolean isWords(byte[] bytes, int start) {
     int end = start + Uuids.BYTES;
     boolean hasSmall = false;
     int oddCapitals = 0;
@@ -55,15 +74,13 @@ final class RawCells {
           at++;
         }
         odd += oddnessBeyondAscii(bytes, from, at + 1);
-      } else if (Character.isISOControl(next) && "\t\r\n".indexOf(next) < 0) {
+      } else if (isControl(next)) {
         return false;
       } else if ((next < '0' || next > '9') && " ._-".indexOf(next) < 0) {
         odd++;
       }
     }
-    return (odd == 0 || odd + (hasSmall ? oddCapitals : 0) <= MOST_ODD)
-        && !Uuids.hasVersion(bytes, start)
-        && !Uuids.isGuid(bytes, start);
+    return odd == 0 || odd + (hasSmall ? oddCapitals : 0) <= MOST_ODD;
   }
 
   /** A run of bytes counts by how often random ones make its like. */

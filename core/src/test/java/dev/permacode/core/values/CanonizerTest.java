@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -158,6 +159,17 @@ final class CanonizerTest {
     assertThat(junk).hasSize(Uuids.BYTES);
     assertThat(read(UUIDS, junk)).containsExactly(INVALID);
     assertThat(read(UUIDS, digest, junk)).endsWith(INVALID);
+  }
+
+  @Test
+  void inAColumnOfTextAllThatIsReadableIsInvalid() {
+    Strings cells = Strings.of(Arrays.asList("NotAvailable(12)", null, "{\"uid\": \"Ab12\"} "));
+    BitSet invalid = new BitSet();
+    new Canonizer(UUIDS).values(cells, invalid::set);
+    assertThat(invalid.stream()).containsExactly(0, 2);
+
+    Cells.add(RulingTest.raw(UUID), cells);
+    assertThat(new Canonizer(UUIDS).values(cells.markAsText(), row -> {}).text(3)).isEqualTo(UUID);
   }
 
   @Test

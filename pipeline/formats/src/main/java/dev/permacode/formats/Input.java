@@ -28,6 +28,11 @@ public interface Input extends TableFile {
     return false;
   }
 
+  /** Whether the column's type is text, and not bytes. See {@link Strings#isText}. */
+  default boolean isText() {
+    return true;
+  }
+
   /** The {@linkplain Source#fingerprint fingerprint} of the bytes that reading the column takes. */
   long fingerprintOfColumn();
 

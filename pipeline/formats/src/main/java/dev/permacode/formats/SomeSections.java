@@ -19,6 +19,11 @@ public record SomeSections(Input whole, int first, int end) implements Input {
   }
 
   @Override
+  public boolean isText() {
+    return whole.isText();
+  }
+
+  @Override
   public long fingerprintOfColumn() {
     return whole.fingerprintOfColumn();
   }

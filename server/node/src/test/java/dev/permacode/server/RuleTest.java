@@ -364,6 +364,18 @@ class RuleTest {
   }
 
   @Test
+  void aCallKeepsItsTypeOnItsWayToTheJoiner() {
+    Assigner users =
+        create(Rule.DEFAULT.withKind(ValueKind.UUID))
+            .newAssigner(Reading.DEFAULT, Assigner.OnInvalid.NULL);
+    Strings text = of("NotAvailable(12)");
+    assertThat(users.getOrAssign(text).invalid()).isEqualTo(1);
+    Strings bytes = new Strings();
+    bytes.add(text, 0);
+    assertThat(users.getOrAssign(bytes).invalid()).isZero();
+  }
+
+  @Test
   void anEncodeThatMissesLearnsTheSpellingsThatAreHeld() {
     Dictionary users = create(BYTES);
     users.load(of(upper(1)));

@@ -29,7 +29,7 @@ final class Batches {
    *
    * @param entries what the column's numbers stand for, if it is dictionary-encoded
    */
-  record Batch(Column column, @Nullable Strings entries) {}
+  record Batch(Column column, @Nullable Strings entries, boolean isText) {}
 
   private final List<Source> streams;
   private final long maxDictionaryBytes;
@@ -76,6 +76,7 @@ final class Batches {
     private final Strings entries = new Strings();
     private @Nullable ColumnType type;
     private @Nullable ColumnType entryType;
+    private boolean isText;
 
     Source(Supplier<@Nullable IpcMessage> messages) {
       this.messages = messages;
@@ -92,7 +93,8 @@ final class Batches {
             RecordBatch rows = (RecordBatch) header.header(new RecordBatch());
             return new Batch(
                 new Column(Objects.requireNonNull(type), rows, next.body()),
-                entryType == null ? null : entries);
+                entryType == null ? null : entries,
+                isText);
           }
           default -> throw new IllegalArgumentException("No such message is part of a table.");
         }
@@ -118,6 +120,7 @@ final class Batches {
               .map(Mark::parse)
               .toList();
       noteMarks(all);
+      isText = ColumnType.isText(field);
       entries.clear();
       if (field.dictionary() == null) {
         type = ColumnType.of(field);

@@ -28,6 +28,7 @@ public final class ColumnReader {
   private int row;
   private long rowsBefore;
   private boolean sawValue;
+  private boolean isText;
 
   /**
    * Reads nothing yet.
@@ -54,7 +55,7 @@ public final class ColumnReader {
           for (Column next; hasRoom(run) && (next = unreadColumn()) != null; ) {
             addValues(next, run);
           }
-          return run.count() > 0;
+          return (isText ? run.markAsText() : run).count() > 0;
         });
   }
 
@@ -163,6 +164,7 @@ public final class ColumnReader {
       }
       column = next.column();
       entries = next.entries();
+      isText = next.isText();
     }
     return column;
   }

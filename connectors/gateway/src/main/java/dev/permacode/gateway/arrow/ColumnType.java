@@ -61,6 +61,11 @@ record ColumnType(Form form, int width) {
     };
   }
 
+  static boolean isText(Field field) {
+    byte type = field.typeType();
+    return type == Type.Utf8 || type == Type.LargeUtf8 || type == Type.Utf8View;
+  }
+
   static ColumnType of(Int type) {
     return new ColumnType(type.isSigned() ? Form.SIGNED : Form.UNSIGNED, type.bitWidth() / 8);
   }

@@ -25,7 +25,7 @@ final class JsonRows {
     } catch (PermacodeException e) {
       throw Rules.atIndex(values.count(), e);
     }
-    return values;
+    return binary ? values : values.markAsText();
   }
 
   private static boolean isTextOrWhole(JsonParser value) {

@@ -16,6 +16,7 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StringType;
 
 /** A plan's rows as {@linkplain Batch batches}, and which of their columns matters. */
 public final class Rows {
@@ -89,7 +90,9 @@ public final class Rows {
     // Copies, so that the task doesn't hold this object and its RDD.
     int width = types.size();
     int ordinal = column;
+    boolean isText = types.get(column) instanceof StringType;
     return batches.mapPartitionsWithIndex(
-        (partition, packed) -> task.run(partition, new Window(packed, width, ordinal)), false);
+        (partition, packed) -> task.run(partition, new Window(packed, width, ordinal, isText)),
+        false);
   }
 }

@@ -15,12 +15,14 @@ public final class Window {
 
   private final int column;
   private final int columns;
+  private final boolean isText;
   private final Iterator<byte[]> partition;
   private final List<Batch> batches = new ArrayList<>();
   private final Strings values = new Strings();
   private int count;
 
-  Window(Iterator<byte[]> partition, int columns, int column) {
+  Window(Iterator<byte[]> partition, int columns, int column, boolean isText) {
+    this.isText = isText;
     this.partition = partition;
     this.columns = columns;
     this.column = column;
@@ -108,7 +110,7 @@ public final class Window {
   public Strings values() {
     values.clear();
     forEachRow(row -> addValue(row, column));
-    return values;
+    return isText ? values.markAsText() : values;
   }
 
   /** A row holds a string as its offset and its length, in one word, and then its bytes. */

@@ -63,7 +63,7 @@ final class ColumnSection implements Origin {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    stream.add(batch);
+    stream.add(column.input().isText() ? batch.markAsText() : batch);
   }
 
   private void end() {

@@ -55,7 +55,7 @@ public final class PairSection implements Origin {
           }
           own[row] = code.batch().array()[code.row()];
         }
-        stream.add(batch, new Codes(own));
+        stream.add(values.input().isText() ? batch.markAsText() : batch, new Codes(own));
       }
       if (code.advance()) {
         throw codes.source().changed();

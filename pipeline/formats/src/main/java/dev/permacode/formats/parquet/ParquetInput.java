@@ -10,6 +10,7 @@ import dev.permacode.formats.Source;
 import dev.permacode.formats.ValueNumbering;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a Parquet file. */
@@ -50,6 +51,13 @@ final class ParquetInput extends ParquetRows implements Input {
   @Override
   public String columnName() {
     return name;
+  }
+
+  /** Only plain bytes have no annotation. All that has one is read as text. */
+  @Override
+  public boolean isText() {
+    SchemaElement type = column.element();
+    return type.isSetLogicalType() || type.isSetConverted_type();
   }
 
   @Override

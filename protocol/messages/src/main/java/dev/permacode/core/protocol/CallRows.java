@@ -11,8 +11,13 @@ import java.util.stream.IntStream;
  * @param bytes the cells, end to end
  * @param spans for each row its cell's length plus one, or 0 for a null
  * @param invalidAsNull whether invalid cells become nulls, however many they are
+ * @param isText as in {@link Strings#isText}
  */
-public record CallRows(@Tag(1) byte[] bytes, @Tag(2) int[] spans, @Tag(3) boolean invalidAsNull) {
+public record CallRows(
+    @Tag(1) byte[] bytes,
+    @Tag(2) int[] spans,
+    @Tag(3) boolean invalidAsNull,
+    @Tag(4) boolean isText) {
   private static final int BYTES_PER_ROW = 16;
   private static final int BYTES_PER_CALL = 512;
 
@@ -35,7 +40,8 @@ public record CallRows(@Tag(1) byte[] bytes, @Tag(2) int[] spans, @Tag(3) boolea
         IntStream.range(0, cells.count())
             .map(row -> cells.isNull(row) ? 0 : cells.length(row) + 1)
             .toArray(),
-        invalidAsNull);
+        invalidAsNull,
+        cells.isText());
   }
 
   /** About how many bytes of heap one copy of a waiting call takes. */
@@ -58,6 +64,6 @@ public record CallRows(@Tag(1) byte[] bytes, @Tag(2) int[] spans, @Tag(3) boolea
         at += span - 1;
       }
     }
-    return cells;
+    return isText ? cells.markAsText() : cells;
   }
 }

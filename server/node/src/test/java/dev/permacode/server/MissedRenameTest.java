@@ -3,6 +3,7 @@ package dev.permacode.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.Bytes;
@@ -17,6 +18,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
@@ -33,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A node hears no pulse, and the witness shows a rename that it has missed. */
+/** A rename meets a credential that is limited to the old name. */
 class MissedRenameTest implements Transport, Caller {
   private static final Address ADDRESS = SoloNode.ADDRESS;
 
@@ -56,18 +58,13 @@ class MissedRenameTest implements Transport, Caller {
             machine -> new SoloConsensus(ADDRESS, machine));
   }
 
+  /** The node hears no pulse, and the witness shows a rename that it has missed. */
   @Test
   @Timeout(120)
   void aCredentialForTheOldNameIsRefused() {
     node.start();
     try (node;
-        Permacode client =
-            Permacode.over(
-                scheduler,
-                this,
-                new LocalDisk(folder),
-                List.of(ADDRESS),
-                ClientOptions.defaults())) {
+        Permacode client = connect(this)) {
       long id = client.create("d", DictionaryOptions.defaults().withShards(1).withReplicas(1)).id();
       while (describe(id).toString().contains("yet to hear")) {
         scheduler.sleep(Duration.ofMillis(50));
@@ -95,6 +92,29 @@ class MissedRenameTest implements Transport, Caller {
 
       assertThat(reply.toString()).contains("missed a rename");
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void aClientThatIsLimitedToTheNameFollowsIt() {
+    node.start();
+    Transport limited = (_, request) -> node.handle(this, request).thenApply(Bytes::joined);
+    DictionaryOptions small = DictionaryOptions.defaults().withShards(1).withReplicas(1);
+    try (node;
+        Permacode admin = connect(this);
+        Permacode reader = connect(limited)) {
+      admin.create("d", small);
+      Dictionary open = reader.dictionary("d");
+      admin.rename("d", "former");
+      admin.create("d", small).load(Strings.of(List.of("apple")));
+
+      assertThat(open.latest().size()).isEqualTo(1);
+    }
+  }
+
+  private Permacode connect(Transport transport) {
+    return Permacode.over(
+        scheduler, transport, new LocalDisk(folder), List.of(ADDRESS), ClientOptions.defaults());
   }
 
   private Reply describe(long id) {

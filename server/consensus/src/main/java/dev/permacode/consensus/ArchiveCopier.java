@@ -35,7 +35,7 @@ final class ArchiveCopier {
 
   /** Replaces files as they are found damaged. */
   void run() {
-    while (voter.await(() -> !files.damaged().isEmpty(), Scheduler.FOREVER)) {
+    while (voter.sleepers.await(() -> !files.damaged().isEmpty(), Scheduler.FOREVER)) {
       for (long id : files.damaged()) {
         if (!voter.isClosed()
             && !files.recheck(id)

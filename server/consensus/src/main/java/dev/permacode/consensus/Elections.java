@@ -44,7 +44,7 @@ final class Elections {
   }
 
   void run() {
-    while (voter.await(this::hasAPart, Scheduler.FOREVER)) {
+    while (voter.sleepers.await(this::hasAPart, Scheduler.FOREVER)) {
       Duration chance = voter.scheduler.randomUpTo(Voter.ELECTION_TIMEOUT);
       if (awaitSilence(chance)) {
         boolean asked = voter.isAskedToStand();
@@ -76,7 +76,7 @@ final class Elections {
     Duration left = Collections.max(List.of(timeout.minus(voter.silence()), chance));
     while (left.isPositive() && !voter.isClosed() && !voter.read(atOnce::getAsBoolean)) {
       boolean rested = voter.isResting();
-      voter.await(
+      voter.sleepers.await(
           () -> atOnce.getAsBoolean() || (rested && !voter.isResting()),
           rested ? left : Collections.min(List.of(left, timeout)));
       left = timeout.minus(voter.silence());

@@ -23,9 +23,9 @@ final class Knocks {
   }
 
   void run() {
-    while (voter.await(() -> otherLeader().isPresent(), Scheduler.FOREVER)) {
+    while (voter.sleepers.await(() -> otherLeader().isPresent(), Scheduler.FOREVER)) {
       long outage = voter.outage();
-      for (int missed = 0; !voter.await(() -> voter.outage() != outage, INTERVAL); ) {
+      for (int missed = 0; !voter.sleepers.await(() -> voter.outage() != outage, INTERVAL); ) {
         Optional<Address> leader = voter.read(this::otherLeader);
         if (leader.isEmpty()) {
           break;

@@ -20,6 +20,9 @@ public final class Chain {
   private volatile long checkedAtMarkings = -1;
   private volatile @Nullable Ranks secondRanks;
 
+  /** The strings that have codes, or -1 until they have been counted. */
+  private volatile long count = -1;
+
   Chain(List<Link> links, Head through) {
     this(links, through, Link.sealOf(digestOf(links), through));
   }
@@ -42,6 +45,7 @@ public final class Chain {
             links, later, seal - Link.sealOf(digest(), through) + Link.sealOf(digest(), later));
     next.soundAtMarkings = soundAtMarkings;
     next.checkedAtMarkings = checkedAtMarkings;
+    next.count = count;
     return next;
   }
 
@@ -127,7 +131,26 @@ public final class Chain {
     long checked = checkedAtMarkings;
     next.soundAtMarkings = next.isSound(links.size()) ? sound : -1;
     next.checkedAtMarkings = link.slab().isChecked() ? checked : -1;
+    long before = count;
+    next.count = before < 0 ? -1 : before + link.count();
     return next;
+  }
+
+  /**
+   * The strings with a code up to {@code size}. Each load asks, so it looks only at later links.
+   */
+  long countThrough(long size) {
+    long left = count;
+    if (left < 0) {
+      left = Link.countThrough(links, Long.MAX_VALUE);
+      count = left;
+    }
+    for (int i = links.size() - 1; i >= 0 && links.get(i).last().size() > size; i--) {
+      boolean reachesDown = i == 0 || links.get(i - 1).last().size() < size;
+      left -=
+          links.get(i).count() - (reachesDown && size > 0 ? links.get(i).countThrough(size) : 0);
+    }
+    return left;
   }
 
   /** The only link that may hold the code. */

@@ -47,9 +47,7 @@ final class Dropping {
    */
   private static boolean isSearchWhole(SlabHeader header, Chain chain) {
     SlabHeader.Staged origin = (SlabHeader.Staged) header.origin();
-    long size = origin.checkedSize();
-    return header.seal() == 0
-        || Link.countThrough(chain.between(0, size), size) == origin.checkedCount();
+    return header.seal() == 0 || chain.countThrough(origin.checkedSize()) == origin.checkedCount();
   }
 
   private void drop(int ordinal, long digestTerm) {

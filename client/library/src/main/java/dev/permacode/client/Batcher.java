@@ -18,8 +18,8 @@ import java.util.function.Consumer;
  * them.
  */
 final class Batcher<T> {
-  /** A batch that a pause or an outage held up says nothing of when its callers will be back. */
-  private static final Duration LONGEST_LINGER = Duration.ofSeconds(1);
+  /** Callers in a loop are back by then, however slow the batch was. A stream only loses by it. */
+  private static final Duration LONGEST_LINGER = Duration.ofMillis(20);
 
   /** Without some wait after a slow batch, callers that call in a loop take turns in two halves. */
   private static final int BATCH_TIME_PER_LINGER = 4;

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li><b>Lookups</b> answer the calls that have no new value. While a stream is loading, the
- *       catalog's "latest" mostly waits for the witness, so they read the last load's version.
+ *       catalog's "latest" mostly waits for the witness, so they read the last load's version. They
+ *       may be {@linkplain SkippedLookups skipped}.
  *   <li><b>Confirmations</b> then ask for the latest version, for the calls that were known in that
  *       older one: the name, the rule or the history may have changed since.
  *   <li><b>Loads</b> take the rest. A call that might be refused is left out, to be loaded alone,
@@ -54,6 +55,7 @@ final class SharedLoads {
   private final Reading reading;
   private final Optional<Identity> caller;
   private final Batcher<AssignCall> lookups;
+  private final SkippedLookups skipped;
   private final Batcher<Known> confirmations;
   private final Batcher<AssignCall> loads;
 
@@ -76,6 +78,7 @@ final class SharedLoads {
     this.reading = reading;
     this.caller = caller;
     this.lookups = new Batcher<>(scheduler, LOOKUP_PACE, this::lookUpOrFail);
+    this.skipped = new SkippedLookups(scheduler, this::lookUpLate);
     this.confirmations = new Batcher<>(scheduler, Duration.ZERO, this::confirm);
     this.loads = new Batcher<>(scheduler, LOAD_PACE, calls -> loadInTurn(List.of(calls)));
     this.alone =
@@ -103,7 +106,20 @@ final class SharedLoads {
   }
 
   void add(List<AssignCall> calls) {
-    lookups.add(calls);
+    (skipped.take(calls) ? loads : lookups).add(calls);
+  }
+
+  private void lookUpLate(List<AssignCall> calls) {
+    try {
+      Snapshot latest = latest();
+      for (Known each : KnownCalls.among(calls, latest).values()) {
+        if (each.call().mayUse(latest)) {
+          each.call().complete(each.codes(), each.invalid(), latest);
+        }
+      }
+    } catch (PermacodeException theirLoadsWillTell) {
+      // Only a load knows whether it has committed them.
+    }
   }
 
   private void lookUpOrFail(List<AssignCall> calls) {
@@ -112,6 +128,7 @@ final class SharedLoads {
     try {
       Snapshot version = last != null && isStreaming ? last.version : latest();
       Map<AssignCall, Known> known = KnownCalls.among(calls, version);
+      skipped.noteLookup(calls.size(), known.size());
       if (isStreaming) {
         confirmations.add(List.copyOf(known.values()));
       } else {
@@ -260,6 +277,10 @@ final class SharedLoads {
     List<AssignCall> admitted = new ArrayList<>();
     List<AssignCall> suspect = new ArrayList<>();
     for (AssignCall call : calls) {
+      if (call.answer.isDone()) {
+        // A late lookup has answered it, and under a later rule its cells could be new values.
+        continue;
+      }
       boolean mayJoin =
           call.mayUse(base) && (calls.size() == 1 || isSurelyAdmitted(call, base, screen));
       (mayJoin ? admitted : suspect).add(call);
@@ -290,6 +311,7 @@ final class SharedLoads {
     LoadResult result = load.commit();
     Snapshot version = load.committedVersion();
     shareOfNewRows = (double) result.added() / Math.max(1, result.rows());
+    skipped.noteLoad(calls.size() > 1 && result.added() > 0);
     lastLoad =
         calls.size() > 1 ? new LastLoad(version, new Deadline(scheduler, STREAM_ENDS_AFTER)) : null;
     for (int i = 0; i < calls.size(); i++) {

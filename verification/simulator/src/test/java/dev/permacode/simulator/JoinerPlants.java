@@ -36,6 +36,10 @@ final class JoinerPlants {
               "test JoinerTest aRawIdThatHasJustBeenLoadedIsNoLongerInvalid",
               new Edit("client.KnownCalls", "invalid == 0 ||", "true ||")),
           new Plant(
+              "a known value that skipped its lookup waits for a stalled load",
+              "test JoinerTest aKnownValueThatSkippedItsLookupIsAnsweredWhenLoadsStall",
+              new Edit("client.SkippedLookups", "lookUpLate.accept(stalled);", "")),
+          new Plant(
               "a joiner goes on under any name",
               "test JoinerTest knownValuesAreNotAnsweredByADictionaryThatHasJustLostItsName",
               new Edit("client.Joiner", "requiring(terms.name())", "requiring(\"\")")),

@@ -43,6 +43,7 @@ class JoinerTest extends ScriptedCluster {
   private Duration slowest = Duration.ZERO;
   private int busyAnswers;
   private int callsSent;
+  private int encodes;
   private int ids;
 
   /** A client of its own. */
@@ -74,6 +75,8 @@ class JoinerTest extends ScriptedCluster {
               askedToJoin.add(to.name());
             } else if (request instanceof CatalogRequest.Begin) {
               writers.add(from.name());
+            } else if (request instanceof NodeRequest.Encode) {
+              encodes++;
             }
           }
 
@@ -156,6 +159,39 @@ class JoinerTest extends ScriptedCluster {
 
     assertAllAnswered();
     assertThat(slowest).isLessThan(Duration.ofMillis(900));
+  }
+
+  @Test
+  void aStreamOfNewValuesSkipsMostLookups() {
+    List<Producer> producers = producers(3);
+    stream(producers, SECOND);
+    encodes = 0;
+    stream(producers, SECOND.multipliedBy(3));
+
+    assertAllAnswered();
+    assertThat(encodes).isLessThan(100);
+  }
+
+  @Test
+  void aKnownValueThatSkippedItsLookupIsAnsweredWhenLoadsStall() {
+    List<Producer> producers = producers(3);
+    Producer apart = new Producer();
+    long code = apart.call(fresh(1).getFirst()).join().codes().get(0);
+    stream(producers, SECOND);
+    AtomicBoolean stalls = new AtomicBoolean(true);
+    cluster.network.setDetainer(
+        (request, _, _) -> stalls.get() && Wiretap.kindOf(request).equals("Stage"));
+    stream(producers, Duration.ofMillis(200));
+    encodes = 0;
+    CompletableFuture<Assigned> known = apart.start(List.of("1"));
+    scene.world.runFor(Duration.ofMillis(50));
+    assertThat(encodes).as("lookups, before the stall shows").isZero();
+    scene.world.runFor(SECOND);
+    assertThat(known).isCompleted();
+    assertThat(known.join().codes().get(0)).isEqualTo(code);
+
+    stalls.set(false);
+    assertAllAnswered();
   }
 
   @Test

@@ -130,6 +130,11 @@ public final class Snapshot {
         .orElse(this);
   }
 
+  /** For Permacode's own modules: see {@link Lookups#checkingName}. */
+  public Snapshot checkingName() {
+    return new Snapshot(shardMap, lookups.checkingName(), lineage, state, own);
+  }
+
   /** For Permacode's own tools: the audit log has its decodes as an export. */
   public Snapshot forExport() {
     return new Snapshot(shardMap, lookups.forExport(), lineage, state, own);

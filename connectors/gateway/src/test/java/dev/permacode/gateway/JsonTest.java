@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
@@ -134,6 +137,30 @@ final class JsonTest {
         .contains("\"codes\":[2]");
     assertThat(post("decode", pinned + ", 'permacode.mark': " + mark + "}"))
         .contains("different dictionaries");
+  }
+
+  /** The renames come sooner than the gateway forgets a version. */
+  @Test
+  void aVersionThatWasJustReadIsNotKeptPastASwapOfItsName(TestCluster cluster) throws Exception {
+    try (Permacode client = Permacode.connect(cluster.address())) {
+      DictionaryOptions options = DictionaryOptions.defaults().withReplicas(1);
+      client.create("kept", options).load(Strings.of(List.of("apple")));
+      String heir =
+          client
+              .create("heir", options)
+              .load(Strings.of(List.of("pear")))
+              .result()
+              .mark()
+              .dictionary();
+      String pinned = "{'dictionary': 'kept', 'version': 1, 'missing': 'null', 'values': ";
+      for (int call = 0; call < 3; call++) {
+        assertThat(post("encode", pinned + "['apple']}")).contains("\"codes\":[1]");
+      }
+      client.rename("kept", "gone");
+      assertThat(post("encode", pinned + "[null]}")).endsWith("404");
+      client.rename("heir", "kept");
+      assertThat(post("encode", pinned + "['apple']}")).contains(heir, "\"codes\":[null]");
+    }
   }
 
   @Test

@@ -40,8 +40,11 @@ public final class Lookups {
   /** From the last answer, so that the next one's list need not grow. */
   private final AtomicInteger usualStringBytes;
 
-  /** What its requests say of themselves, as in {@link NodeRequest.Decode}. */
-  private record Purpose(boolean isForAudit, String onBehalfOf, boolean isExport) {}
+  /**
+   * What its requests say of themselves, as in {@link NodeRequest.Decode} and {@link
+   * NodeRequest.Encode}.
+   */
+  private record Purpose(boolean isForAudit, String onBehalfOf, boolean isExport, String name) {}
 
   public Lookups(ShardMap shardMap, Router router, PageCache pages) {
     this.shardMap = shardMap;
@@ -49,7 +52,7 @@ public final class Lookups {
 
     this.codeMap = new CodeMap(shardMap, pages);
     this.imported = new ImportedCodes(shardMap, router, codeMap);
-    this.purpose = new Purpose(false, "", false);
+    this.purpose = new Purpose(false, "", false, "");
     this.usualStringBytes = new AtomicInteger();
   }
 
@@ -65,15 +68,25 @@ public final class Lookups {
 
   /** Its strings must not be handed to the caller. See {@link NodeRequest.Decode}. */
   public Lookups forAudit() {
-    return new Lookups(this, new Purpose(true, purpose.onBehalfOf, purpose.isExport));
+    return new Lookups(this, new Purpose(true, purpose.onBehalfOf, purpose.isExport, purpose.name));
   }
 
   public Lookups onBehalfOf(String credential) {
-    return new Lookups(this, new Purpose(purpose.isForAudit, credential, purpose.isExport));
+    return new Lookups(
+        this, new Purpose(purpose.isForAudit, credential, purpose.isExport, purpose.name));
   }
 
   public Lookups forExport() {
-    return new Lookups(this, new Purpose(purpose.isForAudit, purpose.onBehalfOf, true));
+    return new Lookups(
+        this, new Purpose(purpose.isForAudit, purpose.onBehalfOf, true, purpose.name));
+  }
+
+  /** Each encode fails with {@code NOT_FOUND} unless a node vouches for the dictionary's name. */
+  public Lookups checkingName() {
+    return new Lookups(
+        this,
+        new Purpose(
+            purpose.isForAudit, purpose.onBehalfOf, purpose.isExport, shardMap.requiredName));
   }
 
   /**
@@ -86,6 +99,10 @@ public final class Lookups {
   }
 
   public Codes encode(Head version, Strings values) {
+    if (!purpose.name.isEmpty() && values.nullCount() == values.count()) {
+      throw new PermacodeException(
+          PermacodeException.Kind.NOT_FOUND, "No node is asked, so none can check the name.");
+    }
     long[] codes = new long[values.count()];
     List<Integer> starts = new ArrayList<>(List.of(0));
     for (int row = 1, start = 0; row < values.count(); row++) {
@@ -149,7 +166,7 @@ public final class Lookups {
     Arrays.setAll(chosen, i -> distinct[ranks[i]]);
     byte[] block = new Packer(keys, chosen, 0, chosen.length, Integer.MAX_VALUE).block();
     return new Router.Shipment<>(
-        new NodeRequest.Encode(shardMap.spec.id(), version, List.of(block)),
+        new NodeRequest.Encode(shardMap.spec.id(), version, List.of(block), purpose.name),
         (blocks, route) -> {
           long[] codes = PackedCodes.unpack(blocks.get(0), ranks.length);
           for (int i = 0; i < codes.length; i++) {

@@ -112,7 +112,10 @@ public final class JsonCalls {
   private WebResponse encode(Fields fields) {
     Strings values = values(fields);
     Request.Encode request = fields.whole(Request.Encode::of);
-    Snapshot snapshot = dictionaries.at(request);
+    return dictionaries.encode(request, snapshot -> encode(request, values, snapshot));
+  }
+
+  private WebResponse encode(Request.Encode request, Strings values, Snapshot snapshot) {
     LongAdder invalid = new LongAdder();
     Codes codes =
         request.missesAreNull()

@@ -7,18 +7,32 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.values.Reading;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The cluster's dictionaries, kept open because they cache where their shards are. */
 public final class Dictionaries {
+  private static final Duration KEPT_FOR = Duration.ofSeconds(1);
+  private static final int MOST_KEPT = 256;
+
   private record Wanted(String dictionary, Optional<Long> version) {}
+
+  private record Pinned(String dictionary, long version, Reading reading) {}
+
+  private record Kept(Snapshot checkingName, Deadline fresh) {}
 
   private final Permacode cluster;
   private final SharedQuestions<Wanted, Snapshot> versions;
   private final Map<String, Dictionary> opened = new ConcurrentHashMap<>();
+
+  private final Map<Pinned, Kept> kept = new ConcurrentHashMap<>();
 
   /** The last version of each that was read as another kind, which knows its spellings. */
   private final Map<String, Snapshot> surveyed = new ConcurrentHashMap<>();
@@ -70,6 +84,37 @@ public final class Dictionaries {
       surveyed.put(name, reading);
     }
     return reading;
+  }
+
+  /**
+   * Makes an encode that may be repeated. For a version that was read just now it doesn't ask the
+   * catalog: the nodes check the name as they look the values up.
+   */
+  public <T> T encode(Request.Encode encode, Function<Snapshot, T> lookUp) {
+    Request.Pin pin = encode.pin();
+    if (pin.version().isEmpty()) {
+      return lookUp.apply(at(encode));
+    }
+    Pinned key = new Pinned(pin.dictionary(), pin.version().get(), encode.reading());
+    Kept known = kept.get(key);
+    if (known != null && !known.fresh.passed()) {
+      try {
+        pin.mark().ifPresent(given -> known.checkingName.checkMark(given, "the request"));
+        return lookUp.apply(known.checkingName);
+      } catch (PermacodeException failure) {
+        // Only these come after the name has been checked, or the time has been used up.
+        if (failure.kind() == Kind.MISSING || failure.kind() == Kind.UNAVAILABLE) {
+          throw failure;
+        }
+      }
+    }
+    Deadline fresh = new Deadline(cluster.context().scheduler(), KEPT_FOR);
+    Snapshot version = at(encode);
+    if (kept.size() >= MOST_KEPT) {
+      kept.clear();
+    }
+    kept.put(key, new Kept(version.checkingName(), fresh));
+    return lookUp.apply(version);
   }
 
   /** What an answer says beside its rows, under the names that the command line's JSON has. */

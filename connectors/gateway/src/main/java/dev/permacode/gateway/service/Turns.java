@@ -109,6 +109,9 @@ public final class Turns implements RequestGate {
   }
 
   private void deal() {
+    if (queue.isEmpty() && spare == null && spareForLoad == null) {
+      return;
+    }
     while (holders.size() < atOnce && Stream.concat(spares(), callable()).findAny().isPresent()) {
       Turn next = spare == null ? earliestWithoutTurn() : spare;
       holders.add(next);

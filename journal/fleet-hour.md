@@ -150,3 +150,8 @@ Removing the largest row of each side would save about 15%, and 30% is needed. T
 So the next step is a design that does less, and not tuning. The likeliest is an index that one replica merges and the others copy. That was not tried.
 
 The first load, `--local`, 20,000 files, decode, export and pinned reads were not changed, and [their causes](other-inputs.md#what-stops-the-rest) stand. Rehearsals don't help those benchmarks, whose clusters are new and small when their processes start.
+
+## The question for a real fleet
+
+The rig now meets its goals, and it can't answer this: **on 250 real machines, whose processors differ by up to twice, what sets the hour's time once slow nodes' work moves early and every process is warm?**
+The rig has four equal nodes and no network, so it shows neither the slowest of 250 nor the all-to-all traffic. The smallest cluster that answers it is the brief's own, 250 machines of two cores and one for the command, in turns with f77c00bd.

@@ -85,6 +85,10 @@ class ReadersMemoryTest {
 
   @Test
   void itAsksTheCatalogForEachVersionOnlyOnce() {
+    assertThatEachVersionIsAskedForOnce();
+  }
+
+  private void assertThatEachVersionIsAskedForOnce() {
     Snapshot reader = reader(folder);
     assertThat(decodeAll(reader)).isPositive();
     assertThat(decodeAll(reader)).isZero();
@@ -111,7 +115,7 @@ class ReadersMemoryTest {
   void aVersionsFurtherPagesTakeHardlyAnyOfThatMemory() {
     // An eighth of this has room for the 8 versions, but not for 16 pages of 160 bytes.
     memoryBytes = 16 << 10;
-    itAsksTheCatalogForEachVersionOnlyOnce();
+    assertThatEachVersionIsAskedForOnce();
   }
 
   @Test

@@ -16,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {RunCommand.class, RecordCommand.class})
+    subcommands = {RunCommand.class, TimeCommand.class, RecordCommand.class})
 public final class Faults {
   private Faults() {}
 
@@ -25,7 +25,8 @@ public final class Faults {
         .addShutdownHook(
             new Thread(
                 () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
-    System.exit(new CommandLine(new Faults()).execute(arguments));
+    System.exit(
+        new CommandLine(new Faults()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   /** The command under test, which the launcher names. */

@@ -41,7 +41,7 @@ public final class Counts {
         case Event.Operation read ->
             count(reads, read.call().client() + ": " + words(read.getClass().getSimpleName()));
         case Event.Expected expected -> count(expectations, expected.what());
-        case Event.Created _, Event.Restored _, Event.Closed _ -> {}
+        case Event.Created _, Event.Restored _, Event.Closed _, Event.Phase _ -> {}
       }
     }
   }

@@ -109,6 +109,20 @@ public sealed interface Event {
   /** A time in which the cluster could not know that it held every version. */
   record Closed(long fromMicros, long untilMicros, String why) implements Event {}
 
+  /** A time in which the clients' waits are of interest. */
+  record Phase(String name, long fromMicros, long untilMicros) implements Event {
+    /** The name of one with no fault, against which the next are held. */
+    public static final String CALM = "calm";
+
+    boolean isCalm() {
+      return name.equals(CALM);
+    }
+
+    boolean sawBegin(Call call) {
+      return call.startMicros() >= fromMicros && call.startMicros() < untilMicros;
+    }
+  }
+
   record Fault(long atMicros, String kind, String target) implements Event {}
 
   /** A promise that only the recorder can watch, such as progress once the faults have ended. */

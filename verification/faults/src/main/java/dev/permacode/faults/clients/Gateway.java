@@ -121,7 +121,14 @@ public final class Gateway implements AutoCloseable {
 
   /** Encodes at the latest version or an old one, and decodes there. Says if both answered. */
   boolean read(Subject subject, RandomGenerator random) {
-    Port port = hasFlight() && random.nextBoolean() ? flight : json;
+    return read(hasFlight() && random.nextBoolean() ? flight : json, subject, random);
+  }
+
+  void readByJson(Subject subject, RandomGenerator random) {
+    var _ = read(json, subject, random);
+  }
+
+  private boolean read(Port port, Subject subject, RandomGenerator random) {
     return recorder
         .attempt(
             subject,

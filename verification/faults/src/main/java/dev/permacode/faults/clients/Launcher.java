@@ -12,6 +12,9 @@ public record Launcher(
     String javaOptions,
     Optional<Path> credential,
     Optional<Bucket> bucket) {
+  /** The Java option that undoes {@link #FRUGAL}. */
+  public static final String BOTH_COMPILERS = " -XX:TieredStopAtLevel=4";
+
   /** These processes are many and short-lived, so the slower compiler would never pay. */
   private static final String FRUGAL = "-XX:TieredStopAtLevel=1 ";
 

@@ -135,6 +135,10 @@ public final class Recorder implements AutoCloseable {
     add(new Event.Fault(now(), kind, target.toString()));
   }
 
+  public void endPhase(String name, long fromMicros) {
+    add(new Event.Phase(name, fromMicros, now()));
+  }
+
   /** Says that no load can have committed from then until now. */
   public void wasClosed(long fromMicros, String why) {
     add(new Event.Closed(fromMicros, now(), why));

@@ -97,6 +97,19 @@ public final class Workload {
     repeat(own, 4000, () -> writer.step(subjects.getFirst()));
   }
 
+  /** Starts two writers of small loads and a reader, which call the gateway at a steady pace. */
+  public void startTimed(Gateway gateway) {
+    running = true;
+    Subject subject = subjects.getFirst();
+    for (int i = 0; i < 2; i++) {
+      SplittableRandom own = random.split();
+      Loader loader = gateway.byJson(probe);
+      repeat(own, 400, () -> loader.load(subject, subject.newLoad(60, own)));
+    }
+    SplittableRandom own = random.split();
+    repeat(own, 200, () -> gateway.readByJson(subject, own));
+  }
+
   private void startWriter(List<? extends Loader> loaders) {
     SplittableRandom own = random.split();
     Writer writer = new Writer(loaders, 1, 120, recorder, own);

@@ -56,6 +56,7 @@ public final class Cluster implements Closeable {
 
   public final Network network;
   public final Optional<Store> store;
+  public final Optional<BucketInMemory> bucketInMemory;
 
   private final Path permacode;
   private final Path folder;
@@ -119,6 +120,10 @@ public final class Cluster implements Closeable {
                     port -> network.sidePort(size + SPARE_NODES, port),
                     recorder))
             : Optional.empty();
+    this.bucketInMemory =
+        has(Feature.TIMED)
+            ? Optional.of(new BucketInMemory(port -> network.sidePort(size + SPARE_NODES, port)))
+            : Optional.empty();
     this.seeds = IntStream.range(0, size).mapToObj(network::address).toList();
     if (has(Feature.TLS) && !Files.exists(keys)) {
       makeCredentials();
@@ -168,7 +173,9 @@ public final class Cluster implements Closeable {
   }
 
   private String inStoreOr(Path local) {
-    return store.isPresent() ? Bucket.URL + "/" + local.getFileName() : local.toString();
+    return store.isPresent() || bucketInMemory.isPresent()
+        ? Bucket.URL + "/" + local.getFileName()
+        : local.toString();
   }
 
   public boolean has(Feature feature) {
@@ -207,10 +214,9 @@ public final class Cluster implements Closeable {
             "--listen=" + network.address(index),
             "--http=" + network.sidePort(index, 1),
             "--seeds=" + addresses(),
-            "--memory=256m",
-            "--repair-after=" + repairAfter.toSeconds(),
-            "--abandon-after=4",
-            "--scrub-every=20");
+            has(Feature.TIMED) ? "--memory=512m" : "--memory=256m",
+            "--repair-after=" + repairAfter.toSeconds());
+    hurry(command, "--abandon-after=4", "--scrub-every=20");
     if (has(Feature.ZONES)) {
       command.command().add("--rack=zone-" + index % Node.ZONES);
     }
@@ -231,14 +237,25 @@ public final class Cluster implements Closeable {
   private Daemon newGateway() throws IOException {
     ProcessBuilder command =
         server(
-            clientParty(GATEWAY_PLACE),
+            gatewayParty(),
             "gateway",
             "--http=" + jsonPort(),
             "--flight=" + flightPort(),
             "--memory=2g",
-            "--calls=6",
-            "--timeout=4");
+            "--calls=6");
+    hurry(command, "--timeout=4");
     return new Daemon("gateway", command, folder.resolve("gateway.log"), recorder);
+  }
+
+  /** Shortens timers, so that more happens in a trial. */
+  private void hurry(ProcessBuilder command, String... options) {
+    if (!has(Feature.TIMED)) {
+      command.command().addAll(List.of(options));
+    }
+  }
+
+  public int gatewayParty() {
+    return clientParty(GATEWAY_PLACE);
   }
 
   /** The clients' inputs and outputs. */
@@ -266,11 +283,11 @@ public final class Cluster implements Closeable {
   }
 
   private Address jsonPort() {
-    return network.sidePort(clientParty(GATEWAY_PLACE), 1);
+    return network.sidePort(gatewayParty(), 1);
   }
 
   private Address flightPort() {
-    return network.sidePort(clientParty(GATEWAY_PLACE), 2);
+    return network.sidePort(gatewayParty(), 2);
   }
 
   public Daemon gateway() {
@@ -302,7 +319,13 @@ public final class Cluster implements Closeable {
   public Launcher launcher(int party) throws IOException {
     String options = network.javaOption(party, folder) + " -Dpermacode.fanOut=" + fanOut;
     return new Launcher(
-        permacode, addresses(), options, credential("admin"), store.map(it -> it.bucket));
+        permacode,
+        addresses(),
+        has(Feature.TIMED) ? options + Launcher.BOTH_COMPILERS : options,
+        credential("admin"),
+        store
+            .map(it -> it.bucket)
+            .or(() -> bucketInMemory.map(it -> it.seenFrom(party % Node.ZONES))));
   }
 
   public Library connect(int place, Duration timeout) {
@@ -346,6 +369,7 @@ public final class Cluster implements Closeable {
   /** Ends every fault. */
   public void mend() throws IOException {
     network.heal();
+    bucketInMemory.ifPresent(BucketInMemory::mend);
     if (store.isPresent()) {
       store.get().mend();
     }
@@ -376,6 +400,7 @@ public final class Cluster implements Closeable {
     if (store.isPresent()) {
       store.get().close();
     }
+    bucketInMemory.ifPresent(BucketInMemory::close);
     transport.close();
     network.close();
   }

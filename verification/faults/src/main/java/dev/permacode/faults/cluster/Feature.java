@@ -42,6 +42,11 @@ public enum Feature {
    * not at all.
    */
   LOST_WITNESS,
+  /**
+   * The only clients are steady callers of the gateway. Processes keep their default timers, and
+   * the witness is a {@link BucketInMemory}.
+   */
+  TIMED,
   /** Whenever status and verify say that all is well, a cold start checks that it is. */
   COLD_STARTS
 }

@@ -35,6 +35,8 @@ final class Link implements Closeable {
   private final Optional<Supplier<Sorter>> sorters;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean leadsNowhere;
+
   /** With sorters, connections are passed on message by message, and otherwise as bytes. */
   Link(
       InetSocketAddress address,
@@ -130,9 +132,14 @@ final class Link implements Closeable {
   }
 
   private void awaitRoute(Flow flow) {
-    while (flow.cut && !entrance.isClosed()) {
+    while ((flow.cut || leadsNowhere) && !entrance.isClosed()) {
       Waits.sleep(20);
     }
+  }
+
+  /** From now on, callers hear nothing, as at an address that no machine has. */
+  void strand() {
+    leadsNowhere = true;
   }
 
   /** Ends every connection, with whatever it has not delivered. */

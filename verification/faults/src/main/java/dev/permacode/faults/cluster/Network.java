@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,9 +33,11 @@ public final class Network implements Closeable {
   private final int parties;
   private final Flow[][] flows;
   private final List<List<Link>> linksOf = new ArrayList<>();
-  private final String subnet;
+  private final Map<Path, Integer> partyOfHostsFile = new ConcurrentHashMap<>();
+  private final String firstSubnet = anySubnet();
   private final int port;
   private final boolean sortsMessages;
+  private volatile String subnet = firstSubnet;
 
   /** Picks its addresses at random, and again if they are taken. */
   static Network open(int nodes, int clients, boolean sortsMessages) throws IOException {
@@ -71,8 +76,6 @@ public final class Network implements Closeable {
     }
     this.nodes = nodes;
     this.parties = parties;
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    subnet = "127." + random.nextInt(1, 255) + "." + random.nextInt(256) + ".";
     this.port = port;
     this.sortsMessages = sortsMessages;
     flows = new Flow[parties][parties];
@@ -81,6 +84,21 @@ public final class Network implements Closeable {
       for (int to = 0; to < parties; to++) {
         flows[from][to] = new Flow();
       }
+    }
+  }
+
+  private static String anySubnet() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return "127." + random.nextInt(1, 255) + "." + random.nextInt(256) + ".";
+  }
+
+  /** Has every node's name lead to a new address, and its old one nowhere. They must be down. */
+  public void renumber() throws IOException {
+    linksOf.forEach(links -> links.forEach(Link::strand));
+    subnet = anySubnet();
+    listen();
+    for (Path file : partyOfHostsFile.keySet()) {
+      writeHosts(file);
     }
   }
 
@@ -108,7 +126,11 @@ public final class Network implements Closeable {
 
   /** Where a party finds a node. Where a node finds itself is where it listens. */
   private String host(int party, int node) {
-    return subnet + (1 + party * MOST_PARTIES + node);
+    return subnet + placeOf(party, node);
+  }
+
+  private static int placeOf(int party, int node) {
+    return 1 + party * MOST_PARTIES + node;
   }
 
   Address address(int node) {
@@ -133,18 +155,26 @@ public final class Network implements Closeable {
 
   /** A further port of a party's own, counted from 1. No fault lies on the way to it. */
   Address sidePort(int party, int number) {
-    return new Address(host(party, Math.min(party, nodes - 1)), port + number);
+    return new Address(firstSubnet + placeOf(party, Math.min(party, nodes - 1)), port + number);
   }
 
   /** The JVM option that gives a process this party's view. */
   String javaOption(int party, Path folder) throws IOException {
     Path file = folder.resolve("hosts-" + party);
+    if (partyOfHostsFile.putIfAbsent(file, party) == null) {
+      writeHosts(file);
+    }
+    return "-Djdk.net.hosts.file=" + file;
+  }
+
+  /** Java reads the file for each name that it has not cached. */
+  private void writeHosts(Path file) throws IOException {
+    int party = Objects.requireNonNull(partyOfHostsFile.get(file));
     Files.write(
         file,
         IntStream.range(0, nodes)
             .mapToObj(node -> host(party, node) + " " + address(node).host())
             .toList());
-    return "-Djdk.net.hosts.file=" + file;
   }
 
   public List<Integer> parties() {

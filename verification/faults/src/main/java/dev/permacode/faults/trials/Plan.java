@@ -134,6 +134,17 @@ public record Plan(
         new Plan("spellings", 3, NEVER, Nemesis.of(100), SPELLINGS, OUTPUTS));
   }
 
+  public static Plan timed(int nodes, List<TimedZones> stories) {
+    return new Plan(
+        "timed",
+        nodes,
+        Duration.ofMinutes(2),
+        TimedZones.inTurn(stories),
+        Feature.ZONES,
+        Feature.TIMED,
+        GATEWAY);
+  }
+
   public static List<Plan> quick() {
     return List.of(
         new Plan("four-moving", 4, HASTY, Nemesis.of(25)),

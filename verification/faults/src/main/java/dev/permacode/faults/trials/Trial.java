@@ -75,7 +75,7 @@ public final class Trial {
       Trial trial = new Trial(cluster, gateway, recorder, folder, seed);
       try {
         trial.begin();
-        trial.addFeatures();
+        trial.addClients();
         plan.script().play(trial);
         trial.checkFeatures();
       } catch (IOException | RuntimeException e) {
@@ -97,7 +97,15 @@ public final class Trial {
       workload.createMany();
     }
     audit.awaitProgress();
-    startClients();
+  }
+
+  private void addClients() {
+    if (cluster.has(Feature.TIMED)) {
+      workload.startTimed(gateway);
+    } else {
+      startClients();
+      addFeatures();
+    }
   }
 
   private String found() {

@@ -4,6 +4,7 @@ import dev.permacode.faults.clients.Waits;
 import dev.permacode.faults.cluster.Folders;
 import dev.permacode.faults.cluster.Node;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,7 +18,7 @@ record Zones(Trial trial, List<Node> zone, Node voter) {
   private static final int FAR_MILLIS = 30;
   private static final int LOST_PERCENT = 20;
 
-  private interface Story {
+  interface Story {
     void tell(Zones cast) throws IOException;
   }
 
@@ -38,13 +39,18 @@ record Zones(Trial trial, List<Node> zone, Node voter) {
     for (int turn = 0; turn < 2; turn++) {
       for (Story story : STORIES) {
         trial.audit.awaitHealing();
-        int failing = (trial.leader().zone() + turn) % Node.ZONES;
-        Node voter = nodesIn(trial, (failing + 1) % Node.ZONES).getFirst();
-        story.tell(new Zones(trial, nodesIn(trial, failing), voter));
+        story.tell(cast(trial, turn));
         trial.cluster.mend();
         trial.audit.awaitProgress();
       }
     }
+  }
+
+  /** The zone that fails is counted from the leader's. */
+  static Zones cast(Trial trial, int zone) {
+    int failing = (trial.leader().zone() + zone) % Node.ZONES;
+    Node voter = nodesIn(trial, (failing + 1) % Node.ZONES).getFirst();
+    return new Zones(trial, nodesIn(trial, failing), voter);
   }
 
   private static List<Node> nodesIn(Trial trial, int zone) {
@@ -74,30 +80,48 @@ record Zones(Trial trial, List<Node> zone, Node voter) {
   }
 
   private void cutOffWhileAVoterRestarts() throws IOException {
-    trial.recorder.fault("cut a zone off", zone);
-    trial.cluster.network.isolate(parties(zone));
+    cutOff();
     goOn();
     restartTheVoter();
   }
 
+  void cutOff() {
+    trial.recorder.fault("cut a zone off", zone);
+    trial.cluster.network.isolate(parties(zone));
+  }
+
   private void oneLinkIsCut() {
-    List<Integer> other = parties(nodesIn(trial, voter.zone()));
+    cutALink(List.of());
+    goOnForAWhile();
+  }
+
+  /** Cuts the zone off from the voter's, and from these clients. */
+  void cutALink(List<Integer> clients) {
+    List<Integer> other = new ArrayList<>(clients);
+    other.addAll(parties(nodesIn(trial, voter.zone())));
     trial.recorder.fault("cut the link between two zones", zone);
     trial.cluster.network.cut(parties(zone), other);
     trial.cluster.network.cut(other, parties(zone));
-    goOnForAWhile();
   }
 
   private void farAway() {
-    trial.recorder.fault("move a zone far away", zone);
-    zone.forEach(it -> trial.cluster.network.slowDown(it.index, FAR_MILLIS));
+    moveAway();
     goOnForAWhile();
   }
 
+  void moveAway() {
+    trial.recorder.fault("move a zone far away", zone);
+    zone.forEach(it -> trial.cluster.network.slowDown(it.index, FAR_MILLIS));
+  }
+
   private void lossy() {
+    losePackets();
+    goOnForAWhile();
+  }
+
+  void losePackets() {
     trial.recorder.fault("lose a zone's packets", zone);
     zone.forEach(it -> trial.cluster.network.losePackets(it.index, LOST_PERCENT));
-    goOnForAWhile();
   }
 
   /** Long enough for clients and nodes to find the sick links, and to work round them. */
@@ -128,7 +152,7 @@ record Zones(Trial trial, List<Node> zone, Node voter) {
     goOn();
   }
 
-  private void empty(List<Node> nodes) throws IOException {
+  void empty(List<Node> nodes) throws IOException {
     trial.recorder.fault("wipe", nodes);
     nodes.forEach(Node::kill);
     for (Node node : nodes) {

@@ -47,6 +47,15 @@ final class AddressChoice {
       this.turn = turn;
     }
 
+    /** Blocks. Whether the name now stands only for other addresses. */
+    boolean isOutdated() {
+      try {
+        return !List.of(resolver.addressesOf(peer.host())).contains(remote.getAddress());
+      } catch (UnknownHostException mayComeBack) {
+        return false;
+      }
+    }
+
     /** Has the next choice start with this one. */
     void keep() {
       turns.put(peer, turn);

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+  private static final int LOOK_UP_AGAIN_MILLIS = 250;
   private static final long DEFAULT_BUDGET_BYTES = 256L << 20;
 
   private enum Lane {
@@ -201,8 +202,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
       AddressChoice.Choice choice = names.choose(peer);
       connection.onLoop(() -> connection.askName(choice::keep));
       connect(connection, choice.remote);
+      // A node's former address may swallow packets, and every call would wait for the timeout.
+      while (!connection.firstWord.await(LOOK_UP_AGAIN_MILLIS, TimeUnit.MILLISECONDS)) {
+        if (choice.isOutdated()) {
+          fail(connection, "its name has moved to another address");
+        }
+      }
     } catch (UnknownHostException e) {
       fail(connection, "the host is unknown");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +33,9 @@ final class Outgoing extends Connection {
   private static final int ALIAS_SECONDS = 2;
 
   private record Ending(PermacodeException.Kind kind, String message, long atNanos) {}
+
+  /** Opens once the peer has told its name, or the connection has ended. */
+  final CountDownLatch firstWord = new CountDownLatch(1);
 
   private final Address peer;
   private final BiConsumer<byte[], CompletableFuture<byte[]>> claimer;
@@ -121,6 +125,7 @@ final class Outgoing extends Connection {
   }
 
   private void hearName(String host) {
+    firstWord.countDown();
     unanswered--;
     alias = !host.equalsIgnoreCase(peer.host());
     if (!alias) {
@@ -254,6 +259,7 @@ final class Outgoing extends Connection {
 
   private void end(PermacodeException.Kind kind, String message) {
     ending.compareAndSet(null, new Ending(kind, message, System.nanoTime()));
+    firstWord.countDown();
     Ending first = Objects.requireNonNull(ending.get());
     for (CompletableFuture<byte[]> reply : List.copyOf(calls.values())) {
       reply.completeExceptionally(new PermacodeException(first.kind(), first.message()));

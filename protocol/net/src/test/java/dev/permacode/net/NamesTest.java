@@ -10,6 +10,7 @@ import dev.permacode.core.env.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.List;
@@ -112,6 +113,21 @@ class NamesTest {
   }
 
   @Test
+  void aSilentAddressIsGivenUpOnceItsNameHasMoved() throws IOException {
+    hosts.put("db", List.of(FIRST));
+    listen(SECOND);
+    try (ServerSocket former = new ServerSocket(port, 8, InetAddress.getByName(FIRST))) {
+      CompletableFuture<byte[]> stuck = call("db");
+      try (Socket silent = former.accept()) {
+        assertThat(silent.isConnected()).isTrue();
+        hosts.put("db", List.of(SECOND));
+        assertThatThrownBy(stuck::join).hasMessageContaining("has moved");
+      }
+      assertThat(whoIs("db")).isEqualTo(SECOND);
+    }
+  }
+
+  @Test
   void aConnectionToAnotherNodeIsDialledAfreshAndFinishesItsCalls() throws InterruptedException {
     CompletableFuture<byte[]> held = new CompletableFuture<>();
     AtomicInteger calls = new AtomicInteger();
@@ -147,13 +163,16 @@ class NamesTest {
   }
 
   @Test
-  void theNodeOfThatNameIsLookedUpOnce() throws IOException, InterruptedException {
+  void theNodeOfThatNameIsNotLookedUpOnceItHasAnswered() throws IOException, InterruptedException {
     hosts.put("localhost", List.of(InetAddress.getByName("localhost").getHostAddress()));
     listen("localhost");
+    assertThat(whoIs("localhost")).isEqualTo("localhost");
+    // A lookup may be under way, if the first answer was slow.
+    int atMost = lookups.get() + 1;
     for (int i = 0; i < 35; i++) {
       assertThat(whoIs("localhost")).isEqualTo("localhost");
       Thread.sleep(100);
     }
-    assertThat(lookups).hasValue(1);
+    assertThat(lookups).hasValueLessThanOrEqualTo(atMost);
   }
 }

@@ -240,7 +240,7 @@ The models came first, then rule 3 on whole nodes under the old witness, and the
 | A log that makes way first fetches a copy of the other. | It is cut back to what the two share, which includes the position. | No copying is needed. If its snapshot is past the fork it loses all, and the old file is kept. That is safe (`SNAPSHOTS`), but calls for an operator if the other holder then dies. |
 | A voter that finds any fork fences. | It makes way only for a log that has gone on after a later fence. | Any other fork comes of restoring most voters, and an operator should choose. |
 | `resume` writes its own entry as the position. | The catalog commits the resume, and the leader then writes as usual. | Until then the record keeps its heads, which every leader judges. The first row's rule therefore does the work of `names_itself`. |
-| `create` writes the first owner file, and an eviction is a number. | Only a `resume` writes one. The taker writes a *claim* in its own record, reads the others, rewrites each that shares the dictionary with an eviction, and then confirms (`witness/Claims`). `Rivals` only judges what was read. | A dictionary from before the upgrade needs no file. Copies and moves of a whole cluster use the same steps. `owners.pml` has the numbers and the evictions but no claims, so those rest on `RivalsTest`, `WitnessMemoryTest` and `TakeoverStormTest`. |
+| `create` writes the first owner file, and an eviction is a number. | Only a `resume` writes one. The taker writes a *claim* in its own record, reads the others, rewrites each that shares the dictionary with an eviction, and then confirms (`witness/Claims`). `Rivals` only judges what was read. | A dictionary from before the upgrade needs no file. Copies and moves of a whole cluster use the same steps. [`claims.pml`](#a-model-of-claims) has these steps. |
 | The upgrade deletes the old label. | It writes a marker that stops 0.6.0, founds the record under the old label, deletes the old entries, and writes the record once more. | The catalog keeps its label. The entries play the part that `record.pml` gives the old label. |
 | A stopped catalog is witnessed like any other. | If everything is stopped and its log lacks the position, it writes nothing, and counts as witnessed. | New nodes must be able to join it before the `resume`. No fence can rest on it, and nodes delete nothing of a stopped dictionary unless it is dropped. |
 
@@ -249,8 +249,7 @@ A voter that can't reach the witness asks another to raise the term for it. Afte
 ### What got worse
 
 - **One restored voter, with the witness restored too, can go unnoticed.** Let A and B hold a confirmed version, and C lack it. A falls silent, and B and the witness go back to snapshots that keep the files' times of birth.
-  B and C then see just what they would after a plain restart, so B fences. If no running node remembers the version, its codes are given again. 0.6.0 waited for A, as it did after every restart. No design can tell the two cases apart,
-  so the witness must not share a snapshot with a voter. A copy that changes the times of birth is still noticed.
+  B then fenced. If no running node remembered the version, its codes were given again. 0.6.0 waited for A, as it did after every restart. [Most such restores are noticed now](#a-witness-that-has-gone-back), but not all.
 - **A moved log is fetched entry by entry.** If it alone holds the position, and has a snapshot past the others' logs, an operator must run `resume --nothing-lost`.
 - **Five voters on copied folders, one of them emptied, elect no leader** until `resume --nothing-lost`. In 0.6.0 they elected one, which served reads and stopped loads until the same command. The fault check's cold starts now run it at every size.
 - While the witness is down, deletions, new nodes, backups and the end of a drain wait.
@@ -268,8 +267,43 @@ A voter that can't reach the witness asks another to raise the term for it. Afte
 A tester (a model) then copied a folder's witness over an earlier copy. That left two heads, a reader took either, and a confirmed code was given again. Such a record is now refused.
 
 The tester also starved an eviction: a cluster 200 ms from the witness never won a race with one that committed 13 times a second, and all of its own loads waited behind that resume.
-A dropped copy now needs no eviction, and a `resume` first tries to rewrite each rival's record, and is refused if it can't within 2 s. A rival that gets busy just after that try still holds up every load, until it pauses.
-The cure would be a flag that makes the rival evict itself, which was not built.
+A dropped copy now needs no eviction, and a `resume` first tries to rewrite each rival's record, and is refused if it can't within 2 s. A rival that got busy just after that try still held up every load, until it paused.
+Now the dictionary stops once a round's eight tries are used up, and the others go on. A flag that makes the rival evict itself was not built: a commit lists nothing, so it would take 30 s to be seen.
+
+### A witness that has gone back
+
+We first called the restore of B and the witness inherently unnoticeable. That was too quick. It is true of B, but C may know better.
+
+| Evidence | Verdict |
+|---|---|
+| **A voter that answers has known the record to be further** | Built. The position never falls, so a record that is behind what any voter knew is an old copy, and counts as none. The voters then wait for A, as in 0.6.0, and A's return loses nothing. |
+| C's log is longer than the record's position | That also happens whenever the witness is down, and would have brought back the wait that the fence removes. |
+| The age of the record, or of its file | A quiet cluster's is old too, and a snapshot keeps the times. It would also make codes rest on clocks. |
+| A running node's or a client's memory of a version | These already stop loads, or refuse that client. They come after the fence, so they need a `resume`. |
+| A's node, when it returns | It stops every dictionary, and A's log is kept aside. Marks keep the two histories' codes apart. |
+
+The leader's pulses carry the position of its last write, and a voter saves that along with its commit. So C remembers through a restart, and no load waits for another sync.
+
+What is left can't be noticed by any design. Suppose that C has heard of no write since the snapshots, and that no other node that has is running. Then every disk and memory that answers, and the witness, are exactly as they
+would be had A died at the moment of the snapshots and B restarted. In that history nothing is lost, and the first row of the goals says that loads must go on. The two histories differ only on machines that are silent.
+So it takes three faults in order: C is away from before the snapshots, B and the witness both go back without a trace, and A is down when they return.
+
+`RecordTest` has both cases, and `FenceMishap` mixes the first with an operator's commands.
+
+### A model of claims
+
+`claims.pml` follows `WitnessRound`, `Claims` and `Rivals` one request at a time, with resumes that no check precedes, and reads of other records that fail. It found two ways to give a code twice, which 100 storms of takeovers had not.
+Both come of a resume that a rival stops before it has made its evictions.
+
+| The code | The counterexample | Rule |
+|---|---|---|
+| Such a resume's head was written like any other | An evicted original has an unconfirmed code, and is resumed after it. That resume is stopped by a claim which then ends too. The next write confirms the code, while the owner, never evicted, gives it again. | `failed_resume` |
+| It kept its owner file's number | The next resume took that for a takeover, and so passed over an original whose record could not be read. Both then gave codes. | `no_turn_unused` |
+
+It also showed that no load may begin on a resume that the record lacks (`resume_first`), which the first draft of [beginning without the witness](zones.md#a-slow-witness) allowed. One guess was wrong: we thought that an unreadable
+cluster with an *older* owner file must be waited for too, and built that. The model needs no such rule, since an eviction fails that cluster's claim, and it then takes a newer number. It was taken out.
+
+The model has one backup, no relatives, and no restore of a cluster's disks. It counts a code as given once the record has it. A stopped dictionary also shows readers an unconfirmed version if no rival is known to have its codes, which the model leaves out.
 
 ### What was run
 

@@ -25,8 +25,18 @@ Nodes that don't vote at first went by every entry in the witness. A tester (a m
 
 ## Ending a lease
 
-After `rename`, `drop` and `resume` the leader tells every member to end its lease, and waits 5 s if one doesn't answer. `erase` already asks every node, so its client waits.
-Drained members count too. One that was cut off before its drain still has shards, and may believe that it votes. That makes those commands 5 s slower for good once a machine has left, which seemed better than an exception.
+After `erase`, `rename`, `drop` and `resume` the leader tells every member to end its lease. At first it waited 5 s if a member didn't answer. That was wrong both ways: a drained machine slowed those commands for good,
+and [a process whose place another had taken](bugs/replaced-process-decodes-an-erased-value.md) was not waited for at all. The members don't tell who has a lease.
+
+| Option | Verdict |
+|---|---|
+| Always wait 5 s | Sound, but every one of those commands would pay. |
+| The record names the members, and a process that has lost its place takes no lease | A copy of a folder at the same address looks like a restart. And the record would grow with the cluster. |
+| One note in the witness for each process, which the leader deletes | A leader that has been replaced could delete it late, and the next would miss the lease. |
+| **The leader remembers its grants, and a process leaves a note before each reading of the witness** | Chosen. A note can be deleted by anyone who has seen it for 5 s. |
+
+A process names itself by a random number, also in its answer to the end of a lease. The leader waits for each holder that has not answered, and for its own first 5 s, since it doesn't know what earlier leaders granted.
+The costs are a write and a deletion for each reading, no lease from a witness that takes no writes, and up to 5 s for such a command just after an election.
 
 The leader waits by having the client retry. That broke `drop` for an admin with `--dictionary`, whose retry found no name to check, so a drop is now checked by the name that it gives.
 
@@ -36,4 +46,4 @@ With most voters *and* the witness out of reach, decodes and names stop, where t
 
 ## Tests
 
-`LeasesTest`, `CutOffNodeTest` and `MissedRenameTest`. The planted bugs in `ErasurePlants` have a lease never end, run from its answer, come from a leader with no majority, and not be waited out.
+`LeasesTest`, `CutOffNodeTest` and `MissedRenameTest`. The planted bugs in `ErasurePlants` have a lease never end, run from its answer, come from a leader with no majority, leave no note, and not be waited out.

@@ -55,7 +55,7 @@ The same run then caught up and answered every call. The changes were not timed 
 
 ### The wait at a load's beginning
 
-A load begins on the head, and waits until the witness has that. A lone stream never meets this wait, since its last load has ended. Beside other loads it costs up to two of the witness's requests.
+A load begins on the head, and used to wait until the witness had that. A lone stream never met this wait, since its last load had ended. Beside other loads it cost up to two of the witness's requests. [It is gone](zones.md#a-slow-witness).
 
 The trial began on the newest witnessed version instead. That was not built, because of an erasure's check. `LoadBases` takes each attempt to know all strings of the head that it opened at.
 A slow load with an earlier base could stage an erased string after the check had passed. The pulse would have to carry the witnessed size too.

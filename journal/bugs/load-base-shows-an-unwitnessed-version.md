@@ -10,4 +10,4 @@
 
 **Test.** `UnwitnessedVersionTest.noLoadBeginsOnOne`.
 
-**Cost.** A load that begins just after a commit waits for the rest of that round.
+**Cost.** A load that began just after a commit waited for the rest of that round. Now [only `Load.base()` waits](../zones.md#a-slow-witness).

@@ -9,7 +9,6 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
-import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
@@ -106,14 +105,10 @@ public final class Erasure {
     }
     try {
       Map<Integer, Address> unreached = new ConcurrentSkipListMap<>();
-      Deadline leasesAreOver = new Deadline(shardMap.context.scheduler(), Lease.LONGEST);
       awaitAll(unreached, gone);
       if (gone) {
         // A node that was done early may since have copied from one that was not.
         awaitAll(unreached, true);
-      }
-      if (!unreached.isEmpty()) {
-        shardMap.context.scheduler().sleep(leasesAreOver.left());
       }
       return List.copyOf(unreached.values());
     } catch (PermacodeException e) {

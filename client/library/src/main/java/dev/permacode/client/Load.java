@@ -115,8 +115,17 @@ public final class Load implements AutoCloseable {
     return options.id();
   }
 
-  /** The newest version when this began; or the load's own, if its id was committed already. */
+  /**
+   * The newest version when this began; or the load's own, if its id was committed already. If that
+   * had only just been committed, this waits until it is confirmed.
+   */
   public Snapshot base() {
+    participation.awaitWitnessOfBase();
+    return base;
+  }
+
+  /** For judging rows. The witness may lack it, so none of its codes may be shown. */
+  Snapshot hiddenBase() {
     return base;
   }
 
@@ -207,7 +216,8 @@ public final class Load implements AutoCloseable {
             "",
             participation.values,
             0,
-            Optional.empty());
+            Optional.empty(),
+            false);
     return Ticket.of(
         shardMap.spec,
         participation.committed().map(LoadState.class::cast).orElse(open),

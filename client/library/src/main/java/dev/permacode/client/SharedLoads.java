@@ -214,7 +214,7 @@ final class SharedLoads {
         waiting.addFirst(joined.subList(fitting, joined.size()));
         joined = joined.subList(0, fitting);
       }
-      joined = withoutTheSuspect(joined, load.base());
+      joined = withoutTheSuspect(joined, load.hiddenBase());
       if (!joined.isEmpty()) {
         commit(load, joined);
       }
@@ -302,7 +302,7 @@ final class SharedLoads {
     RowStream stream = load.newStream();
     long[] invalid = new long[calls.size()];
     for (int i = 0; i < calls.size(); i++) {
-      AssignCall.Rows rows = calls.get(i).rowsUnder(load.base());
+      AssignCall.Rows rows = calls.get(i).rowsUnder(load.hiddenBase());
       long before = stream.invalid();
       stream.add(rows.cells());
       invalid[i] = rows.nulled() + stream.invalid() - before;

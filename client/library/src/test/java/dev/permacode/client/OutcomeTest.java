@@ -75,7 +75,8 @@ class OutcomeTest {
         "",
         VALUES,
         ERA,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   private static Reply noCode() {

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param head present on a file's first page only
  * @param votedFor the voter that got the vote in this term, or 0
  * @param commit the last entry that is known to be committed
+ * @param recorded the last that the witness is known to have had
  */
 public record LogPage(
     @Tag(1) Optional<Head> head,
@@ -17,7 +18,8 @@ public record LogPage(
     @Tag(3) long votedFor,
     @Tag(4) long commit,
     @Tag(5) long first,
-    @Tag(6) List<Entry> entries) {
+    @Tag(6) List<Entry> entries,
+    @Tag(value = 840, since = 6) StoredPosition recorded) {
 
   /**
    * Whose log it is, where that voter last took part, and the snapshot that the entries follow.

@@ -134,23 +134,27 @@ final class Fencing {
         .mark();
   }
 
-  /** Returns whether it found the record. */
+  /** Returns whether it found the record. An old copy counts as none. */
   private boolean look(Register way, VoterSurvey survey, Gate gate, boolean mayFence) {
     AtomicBoolean fences = new AtomicBoolean();
     try {
       Optional<Register.Mark> mark =
           way.update(
-              survey.cluster(),
-              found -> {
-                fences.set(
-                    mayFence
-                        && voter.read(
-                            () -> gate.stage() != Gate.Stage.PASSED && !gate.witnessed().isFenced())
-                        && mayHelp(survey, found));
-                return fences.get()
-                    ? termAfter(Math.max(found.term(), survey.highestTerm()))
-                    : found.term();
-              });
+                  survey.cluster(),
+                  found -> {
+                    fences.set(
+                        mayFence
+                            && voter.read(
+                                () ->
+                                    gate.stage() != Gate.Stage.PASSED
+                                        && !gate.witnessed().isFenced())
+                            && !survey.absences().showsToBeOld(found)
+                            && mayHelp(survey, found));
+                    return fences.get()
+                        ? termAfter(Math.max(found.term(), survey.highestTerm()))
+                        : found.term();
+                  })
+              .filter(found -> !survey.absences().showsToBeOld(found));
       if (mark.isPresent() || !anotherHasTheRecord) {
         voter.noteRecord(gate, mark, fences.get() && mark.isPresent());
       }

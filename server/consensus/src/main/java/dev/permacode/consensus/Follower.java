@@ -67,8 +67,13 @@ final class Follower {
     heardAtNanos = voter.scheduler.nanoTime();
   }
 
+  /** Whether its last pulse failed, as when its node has stopped. */
+  boolean hasRefused() {
+    return voter.read(() -> refused);
+  }
+
   boolean isAbsent() {
-    return voter.read(() -> refused) || silence().compareTo(FIRST_TIMEOUT) > 0;
+    return hasRefused() || silence().compareTo(FIRST_TIMEOUT) > 0;
   }
 
   /** Whether it follows, and says that its own calls don't reach the leader. */

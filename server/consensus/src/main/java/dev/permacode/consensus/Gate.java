@@ -30,7 +30,7 @@ final class Gate {
    * What this run has learnt from the witness.
    *
    * @param mark by its last look
-   * @param isMissing whether that look found no record
+   * @param isMissing whether that look found no record, or only an old copy
    * @param fence one is enough for a run, since it is later than all that the run may have
    *     forgotten
    */

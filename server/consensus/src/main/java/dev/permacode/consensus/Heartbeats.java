@@ -157,7 +157,7 @@ final class Heartbeats {
               && leadership.followers().stream().allMatch(it -> it.round() == number - 1));
       pulse =
           new Request.Pulse(
-              leadership.term, voter.log.position(voter.log.commit()), voter.isResting());
+              leadership.term, voter.committed(), voter.isResting(), voter.log.recorded());
     }
     for (Follower follower : leadership.followers()) {
       Deque<Unanswered> open = unanswered.computeIfAbsent(follower.id, _ -> new ArrayDeque<>());

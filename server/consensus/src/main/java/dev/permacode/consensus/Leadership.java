@@ -213,7 +213,9 @@ final class Leadership {
     try {
       long round = heartbeats.hurry();
       Deadline deadline = new Deadline(voter.scheduler, HANDOVER_STEP);
-      while (isHeld() && !deadline.passed()) {
+      while (isHeld()
+          && !deadline.passed()
+          && !followers().stream().allMatch(Follower::hasRefused)) {
         Optional<Follower> heir = voter.read(() -> heir(round, isFit));
         if (heir.isPresent()) {
           Post.Sent sent = post.send(heir.get().peer(), new Request.Stand(term));

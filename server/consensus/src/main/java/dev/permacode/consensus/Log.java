@@ -25,6 +25,7 @@ final class Log {
       long term,
       long votedFor,
       long commit,
+      Position recorded,
       long first,
       List<Entry> entries) {}
 
@@ -44,12 +45,16 @@ final class Log {
   private long votedFor;
   private long commit;
 
+  /** The last of its entries that the witness is known to have had. It is saved like the commit. */
+  private Position recorded = Position.NONE;
+
   /** The entry at which the roster last became a different one. */
   private long rosterSince;
 
   private long changes;
   private long savedChanges;
   private long savedCommit;
+  private Position savedRecorded = Position.NONE;
   private long savedIndex;
 
   /** The last entry that is unchanged since the saver took it. */
@@ -79,6 +84,16 @@ final class Log {
 
   long commit() {
     return commit;
+  }
+
+  Position recorded() {
+    return recorded;
+  }
+
+  void noteRecorded(Position at) {
+    if (at.index() <= commit && !recorded.reaches(at) && terms().mayHold(at)) {
+      recorded = at;
+    }
   }
 
   Snapshot snapshot() {
@@ -178,6 +193,7 @@ final class Log {
     rosterSince = Math.min(rosterSince, index);
     takenIndex = Math.min(takenIndex, index);
     savedIndex = Math.min(savedIndex, index);
+    recorded = recorded.index() > index ? Position.NONE : recorded;
   }
 
   /** Keeps only what the other log has too, committed or not. */
@@ -219,6 +235,7 @@ final class Log {
     termStarts.clear();
     learnTerms(itsTerms);
     commit = start.index();
+    recorded = Position.NONE;
     savedIndex = 0;
     takenIndex = 0;
     askForNewFile();
@@ -259,7 +276,7 @@ final class Log {
   }
 
   boolean isCommitSaved() {
-    return savedCommit >= commit;
+    return savedCommit >= commit && savedRecorded.equals(recorded);
   }
 
   Unsaved takeUnsaved() {
@@ -273,6 +290,7 @@ final class Log {
             term,
             votedFor,
             commit,
+            recorded,
             from + 1,
             List.copyOf(after(from)));
     needsNewFile = false;
@@ -283,6 +301,7 @@ final class Log {
   void markSaved(Unsaved saved) {
     savedChanges = saved.changes();
     savedCommit = saved.commit();
+    savedRecorded = saved.recorded();
     savedIndex = takenIndex;
   }
 }

@@ -5,6 +5,7 @@ import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Frame;
 import dev.permacode.records.LogPage;
 import java.io.IOException;
@@ -150,7 +151,7 @@ final class LogFile implements AutoCloseable {
   }
 
   private void write(LogPage page) {
-    byte[] frame = Frame.encode(LogPage.class, page);
+    byte[] frame = Frame.encode(LogPage.class, page, FormatLevel.LAST_FULL_STOP);
     byte[] bytes = new byte[HEADER + frame.length];
     Bytes.setInt(bytes, 0, frame.length);
     Bytes.setInt(bytes, Integer.BYTES, check(frame.length, end));

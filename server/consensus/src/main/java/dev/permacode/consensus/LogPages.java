@@ -2,6 +2,7 @@ package dev.permacode.consensus;
 
 import dev.permacode.records.LogPage;
 import dev.permacode.records.StoredAddress;
+import dev.permacode.records.StoredPosition;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -30,7 +31,8 @@ final class LogPages {
         entries.stream()
             .map(
                 it -> new LogPage.Entry(it.term(), it.command(), it.roster().map(LogPages::stored)))
-            .toList());
+            .toList(),
+        new StoredPosition(state.recorded().term(), state.recorded().index()));
   }
 
   private static LogPage.Head head(Owner owner, Snapshot snapshot, long born) {
@@ -87,6 +89,7 @@ final class LogPages {
       log.append(new Entry(entry.term(), entry.command(), entry.roster().map(LogPages::roster)));
     }
     log.commitThrough(Math.min(page.commit(), log.lastIndex()));
+    log.noteRecorded(new Position(page.recorded().term(), page.recorded().index()));
   }
 
   private static Roster roster(LogPage.Roster stored) {

@@ -40,7 +40,8 @@ class AbsencesTest {
         List.of(LAST),
         0,
         false,
-        List.of());
+        List.of(),
+        Position.NONE);
   }
 
   private static Absences whileTheFirstIsSilent(List<Address> gone) {

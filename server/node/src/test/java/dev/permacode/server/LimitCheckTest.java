@@ -30,7 +30,7 @@ class LimitCheckTest {
         new NodeRequest.Decode(id, AT, new int[0], new int[0], PackedCodes.pack(new long[0])),
         new NodeRequest.Bundle(List.of(allowed, new NodeRequest.Stop(1, offer))),
         new NodeRequest.Forward<>(
-            new CatalogRequest.Begin(id, "load", 1, List.of(), "d1", "", false)),
+            new CatalogRequest.Begin(id, "load", 1, List.of(), "d1", "", false, false)),
         new CatalogRequest.Describe("d1", 0, id),
         new CatalogRequest.Latest(id, false, 0, "d1"),
         new CatalogRequest.Withdraw(writer, CatalogRequest.Phase.READING, ""));

@@ -46,7 +46,7 @@ class OversizedRequestTest {
         .hasMessage("A dictionary's name has at most 128 characters.");
     assertThatThrownBy(() -> new CatalogRequest.Resume(LONG, 1, 1, false, false))
         .hasMessageContaining("128");
-    assertThatThrownBy(() -> new CatalogRequest.Begin(1, LONG, 1, List.of(), "", "", false))
+    assertThatThrownBy(() -> new CatalogRequest.Begin(1, LONG, 1, List.of(), "", "", false, false))
         .hasMessageContaining("256");
     assertThatThrownBy(() -> new CatalogRequest.Writer(1, LONG, 1, 0, 1))
         .hasMessageContaining("256");

@@ -99,7 +99,15 @@ final class ErasurePlants {
           new Plant(
               "a rename does not wait for a node that it has not reached",
               "test LeasesTest norIsAnOldNameResolved",
-              new Edit("server.leader.LeaseEnds", "call.await(Lease.LONGEST);", "call.cancel();")),
+              new Edit("server.leader.LeaseEnds", "grants.isEmpty() &&", "")),
+          new Plant(
+              "a change does not wait for a process that has its lease from the witness",
+              "test LeasesTest norAtAProcessWhosePlaceAnotherHasTaken",
+              new Edit("server.lease.Leases", "notes.add(process);", "")),
+          new Plant(
+              "a change does not wait for an earlier leader's leases",
+              "test LeasesTest norUnderAnEarlierLeadersLease",
+              new Edit("server.leader.LeaseEnds", "earlierLeadersLeases.passed() ||", "true ||")),
           new Plant(
               "a failure after a change passes for a refusal",
               "test UnknownOutcomesTest ifItIsTakenOverAfterTheListTheOutcomeIsUnknown",

@@ -63,7 +63,7 @@ final class FencePlants {
           new Plant(
               "an emptied node waits for the witness to get its old id",
               ACTS + "anEmptiedNodeGetsItsIdBackFromALeaderThatHasNeverReachedTheWitness",
-              new Edit("server.leader.WitnessKeeper", "|| holdsAWitnessedVersion(id)", "")),
+              new Edit("server.leader.WitnessKeeper", "|| catalog.isConfirmedMember(id)", "")),
           new Plant(
               "a lone survivor refuses a version that only the witness shows to be confirmed",
               "test RecordTest aLoneSurvivorServesAConfirmedVersionThatItsCatalogHasYetToNote",
@@ -103,8 +103,19 @@ final class FencePlants {
           new Plant(
               "a resume passes over an owner that can't be read",
               "test RivalsTest norIsADamagedOneEvenByALeaderThatNeverReadIt",
-              new Edit(
-                  CLAIMS, "|| witness.owners().mayHaveOwned(cluster, origin, turn.orElse(0))", "")),
+              new Edit(CLAIMS, "|| witness.owners().mayHaveOwned(cluster, origin, turn)", "")),
+          new Plant(
+              "a resume that was stopped before its evictions confirms the codes below it",
+              "test RivalsTest aResumeThatIsStoppedBeforeItsEvictionsConfirmsNoEarlierCode",
+              new Edit("server.witness.Rivals", "|| hasFailedToTakeBack()", "")),
+          new Plant(
+              "a resume that was stopped before its evictions keeps its number",
+              "test RivalsTest norDoesItLetTheNextPassOverAnOriginalThatCannotBeRead",
+              new Edit(CLAIMS, "isNewResume(copy) && !mayGiveCodes(copy)", "false")),
+          new Plant(
+              "a busy rival holds up all of a resuming cluster's loads",
+              "test RivalsTest aRivalThatGetsBusyAsAResumeCommitsStopsOnlyThatDictionary",
+              new Edit(ROUND, "!outrun.isEmpty()", "false")),
           new Plant(
               "a write that has refilled an emptied witness confirms",
               "test RecordTest aStoreThatSwapsIntoAGapConfirmsNothingInAnEmptiedWitness",
@@ -117,6 +128,18 @@ final class FencePlants {
               "a fence does for silent voters beside a copy",
               "test RecordTest aCopyOfOneVoterWaitsForTheSilentOneSinceTheWitnessMayBeACopyToo",
               new Edit("consensus.VoterSurvey", "log -> !log.copied()", "_ -> true")),
+          new Plant(
+              "a fence is made in a record that a voter knows to be old",
+              "test RecordTest aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart",
+              new Edit("consensus.Absences", "!mark.at().reaches(it.recorded())", "false")),
+          new Plant(
+              "a voter forgets at a restart how far the witness was",
+              "test RecordTest aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart",
+              new Edit("consensus.LogPages", "page.recorded().index()", "Long.MAX_VALUE")),
+          new Plant(
+              "a load shows its base before the witness has that",
+              "test UnwitnessedVersionTest noLoadBeginsOnOne",
+              new Edit("client.Load", "participation.awaitWitnessOfBase();", "")),
           new Plant(
               "a lost history's numbers are used again after a fence",
               "test RecordTest aTopologyAfterAFenceHasANumberThatNoLostOneHad",

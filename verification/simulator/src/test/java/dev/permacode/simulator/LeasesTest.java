@@ -2,6 +2,8 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -26,13 +28,65 @@ class LeasesTest extends StaleNode {
   @ValueSource(strings = {"erase", "drop"})
   void noValueDecodesOnceTheCommandHasReturned(String command) {
     isolateWithALease();
+    change(command);
+
+    assertThat(decodeAtTheStaleNode()).isCompletedExceptionally();
+  }
+
+  private void change(String command) {
     if (command.equals("erase")) {
       call(it -> it.dictionary(IDS).latest().erase(FIRST).awaitHidden());
     } else {
       call(it -> it.drop(IDS));
     }
+  }
 
-    assertThat(decodeAtTheStaleNode()).isCompletedExceptionally();
+  /** It reads the witness, and a client reaches it, while a copy of its folder answers for it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"erase", "drop"})
+  void norAtAProcessWhosePlaceAnotherHasTaken(String command) {
+    cutOff(stale.name(), others);
+    leaveClientsOnly(others);
+    cluster.addHost(
+        new Address("new", stale.address().port()), stale.drive().imageAfterPowerLoss());
+    scene.awaitStatus(status -> status.nodes().stream().allMatch(NodeStatus::up));
+    scene.world.runFor(Lease.LONGEST);
+    assertThat(decodeAtTheStaleNode().join().text(0)).isEqualTo("ann");
+    leaveClientsOnly(cluster.hosts().stream().filter(it -> !it.equals(stale)).toList());
+
+    change(command);
+
+    assertThatAnnIsGoneAtTheStaleNode();
+  }
+
+  @Test
+  void norUnderAnEarlierLeadersLease() {
+    isolateWithALease();
+    Host leader = cluster.leader().orElseThrow();
+    leader.handOverLead();
+    assertThat(
+            scene.world.runUntil(
+                () -> cluster.leader().filter(it -> !it.equals(leader)).isPresent(), A_WHILE))
+        .isTrue();
+
+    change("drop");
+
+    assertThatAnnIsGoneAtTheStaleNode();
+  }
+
+  private void assertThatAnnIsGoneAtTheStaleNode() {
+    CompletableFuture<Strings> read = decodeAtTheStaleNode();
+    assertThat(read.isCompletedExceptionally() || read.join().nullCount() == 1).isTrue();
+  }
+
+  @Test
+  void aNodeThatIsDownAndHasNoLeaseIsNotWaitedFor() {
+    stale.losePower();
+    scene.world.runFor(Lease.LONGEST);
+    long start = scene.world.nanos();
+    run(it -> it.rename(IDS, "old"));
+
+    assertThat(scene.since(start)).isLessThan(Lease.LONGEST.dividedBy(2));
   }
 
   @Test

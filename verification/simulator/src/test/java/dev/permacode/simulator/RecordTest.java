@@ -18,6 +18,7 @@ import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,31 @@ class RecordTest extends OperatedCluster {
     assertThat(scene.since(start).dividedBy(20))
         .as("with a round trip of 200 ms")
         .isLessThan(Duration.ofMillis(350));
+  }
+
+  @Test
+  void aLoadIsStagedWhileTheWitnessTakesTheVersionThatItBeganOn() {
+    Scene.Client client = scene.new Client();
+    Dictionary ids = client.open();
+    List<Command> proposals = new ArrayList<>();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void proposed(Command command) {
+            proposals.add(command);
+          }
+        });
+    witness.setHealth(Health.HANGING);
+    CompletableFuture<Long> first = client.start(_ -> scene.load(ids));
+    scene.world.runFor(Duration.ofMillis(500));
+    CompletableFuture<Long> second = client.start(_ -> scene.load(ids));
+    scene.world.runFor(Duration.ofMillis(500));
+
+    assertThat(second).isNotDone();
+    assertThat(proposals).filteredOn(Command.Commit.class::isInstance).hasSize(2);
+    witness.setHealth(Health.SOUND);
+    assertThat(scene.finish(first)).isCompletedWithValue(2L);
+    assertThat(scene.finish(second)).isCompletedWithValue(3L);
   }
 
   @Test
@@ -286,6 +312,74 @@ class RecordTest extends OperatedCluster {
     assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "cherry"))).contains("copies");
     leader.startIfDown();
     assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  /**
+   * One voter and the witness go back to snapshots that don't show. Only the leader, which is down,
+   * and that voter's lost disk had banana.
+   */
+  private void restoreAVoterAndTheWitness(Runnable afterTheSnapshots) {
+    scene.host(3).losePower();
+    Drive.Image old = followers.getFirst().drive().imageAfterPowerLoss();
+    Map<String, byte[]> oldWitness = Map.copyOf(witness.files());
+    afterTheSnapshots.run();
+    followers.getLast().losePower();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    leader.losePower();
+    followers.getFirst().stopWith(old);
+    witness.files().putAll(oldWitness);
+    followers.forEach(Host::startIfDown);
+  }
+
+  @Test
+  void aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart() {
+    restoreAVoterAndTheWitness(
+        () -> {
+          assertThat(load(IDS, "apple")).isEqualTo(1);
+          scene.world.runFor(Duration.ofSeconds(1));
+        });
+
+    assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "cherry"))).contains("an old copy");
+    assertThat(witness.fences()).isZero();
+    leader.startIfDown();
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  /** A lasting limit: the two that answer have just the disks that a restart would have left. */
+  @Test
+  void ifItHasBeenAwaySinceTheSnapshotsOnlyAClientOrTheReturningNodeCanTell() {
+    Scene.Client lasting = scene.new Client();
+    Dictionary ids = lasting.open();
+    restoreAVoterAndTheWitness(
+        () -> {
+          followers.getLast().losePower();
+          lasting.call(_ -> ids.load(Strings.of(List.of("apple"))));
+        });
+
+    assertThat(scene.finish(lasting.start(_ -> scene.load(ids))))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("This client has seen");
+    assertThat(load(IDS, "cherry")).as("the code of banana").isEqualTo(2);
+    leader.startIfDown();
+    scene.world.runFor(A_WHILE);
+    failure(Kind.HALTED, it -> load(it, IDS, "date"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void copiedVotersBesideAnEmptiedOneServePinnedReadsAndTakeNoLoad(int voters) {
+    OperatedCluster story = new OperatedCluster(new Scene(1, voters, voters, 4, 1 << 30, true)) {};
+    story.load(IDS, "apple");
+    story.scene.world.runFor(Duration.ofSeconds(2));
+    List<Drive.Image> copies = new ArrayList<>(List.of(Drive.Image.EMPTY));
+    story.scene.copyDisks().stream().skip(1).map(Drive.Image::copied).forEach(copies::add);
+    story.restore(copies);
+    story.scene.world.runFor(A_WHILE);
+
+    Strings first = story.call(it -> it.dictionary(IDS).at(1).decode(new Codes(new long[] {1})));
+    assertThat(first.text(0)).isEqualTo("apple");
+    story.failure(Kind.HALTED, it -> load(it, IDS, "banana"));
   }
 
   @Test

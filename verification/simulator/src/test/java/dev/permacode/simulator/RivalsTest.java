@@ -8,12 +8,15 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -290,6 +293,76 @@ class RivalsTest extends OperatedCluster {
     call(it -> it.drop(IDS));
     standby.call(it -> it.resume(IDS, 2));
     assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+  }
+
+  /** Returns once the resume has passed its checks, and is on its way into the log. */
+  private CompletableFuture<?> startResume(Scene.Client operator, long after) {
+    AtomicBoolean isProposed = new AtomicBoolean();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void proposed(Command command) {
+            isProposed.compareAndSet(false, command instanceof Command.Resume);
+          }
+        });
+    CompletableFuture<?> resume = operator.start(it -> it.resume(IDS, after));
+    assertThat(scene.world.runUntil(isProposed::get, Scene.LIMIT)).isTrue();
+    return resume;
+  }
+
+  @Test
+  void aRivalThatGetsBusyAsAResumeCommitsStopsOnlyThatDictionary() {
+    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ZERO));
+    CompletableFuture<?> resume = startResume(standby, 2);
+    cluster.witness.slowDown(Duration.ofMillis(100));
+    Scene.Client busy = keepTheOriginalBusy();
+
+    assertThat(scene.finish(resume))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("commits too often");
+    assertThat(standby.<Long>call(it -> load(it, "unrelated", "x"))).isEqualTo(1);
+
+    busy.kill();
+    standby.call(it -> it.resume(IDS, 3));
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(4);
+  }
+
+  @Test
+  void aResumeThatIsStoppedBeforeItsEvictionsConfirmsNoEarlierCode() {
+    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
+    standby.call(it -> it.resume(IDS, 2));
+    failToLoadIntoTheOriginal();
+    CompletableFuture<?> resume = startResume(scene.new Client(), 3);
+    outrunTheOriginalsReadsWithLoadsInto("unrelated");
+    assertThat(scene.finish(resume)).isCompletedExceptionally();
+    scene.world.runFor(Scene.LIMIT.dividedBy(2));
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ZERO));
+
+    assertThat(load("other", "x")).isEqualTo(1);
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+    assertThat(scene.finish(scene.new Client().start(it -> it.dictionary(IDS).at(3))))
+        .isCompletedExceptionally();
+  }
+
+  @Test
+  void norDoesItLetTheNextPassOverAnOriginalThatCannotBeRead() {
+    standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ZERO));
+    CompletableFuture<?> resume = startResume(standby, 2);
+    cluster.witness.slowDown(Duration.ofMillis(100));
+    // After its owner file, and before the original is read again.
+    int writes = cluster.witness.writes();
+    assertThat(scene.world.runUntil(() -> cluster.witness.writes() > writes, A_WHILE)).isTrue();
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+    var _ = scene.finish(resume);
+    assertThat(standby.<State>call(it -> it.list().getFirst().state())).isEqualTo(State.STOPPED);
+    cluster.witness.slowDown(Duration.ZERO);
+    cluster.witness.makeUnreadable(originalsRecord);
+
+    assertThat(scene.finish(standby.start(it -> it.resume(IDS, 3)))).isCompletedExceptionally();
+    assertThat(load(IDS, "date")).isEqualTo(4);
   }
 
   private Scene.Client keepTheOriginalBusy() {

@@ -197,6 +197,21 @@ class UnwitnessedActsTest extends OperatedCluster {
   }
 
   @Test
+  void soDoesOneThatHoldsNoShard() {
+    Host emptied =
+        cluster.hosts().stream().filter(it -> it.drive().packs().isEmpty()).findAny().orElseThrow();
+    cluster.witness.setHealth(Health.FAILING);
+    cluster.leader().orElseThrow().handOverLead();
+    scene.world.runFor(A_WHILE);
+
+    emptied.stopWith(Drive.Image.EMPTY);
+    emptied.startIfDown();
+    scene.world.runFor(A_WHILE);
+
+    assertThat(emptied.drive().names()).contains("identity");
+  }
+
+  @Test
   void theEndOfARestoreIsNotConfirmed() {
     backUp(IDS);
     call(it -> it.drop(IDS));

@@ -2,26 +2,75 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.server.witness.LeaseNotes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 
-/** Makes a change hold on every node: each ends its {@link Lease}, or that is waited out. */
+/**
+ * Makes a change hold everywhere: each process that has a {@link Lease} ends it, or that is waited
+ * out. The members don't tell who has one, since a process may run on after another has taken its
+ * place. So it goes by what this leader has granted, by the witness's {@link LeaseNotes}, and by
+ * the time since any earlier leader could grant one.
+ */
 final class LeaseEnds {
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
+
   private final Office office;
+  private final LeaseNotes notes;
   private final SharedWork<Boolean> endings;
 
-  LeaseEnds(Office office) {
+  /** The dictionaries of which an earlier leader may have granted leases. */
+  private final Set<Long> inherited;
+
+  private final Deadline earlierLeadersLeases;
+
+  /** The oldest first. */
+  private final SequencedMap<CatalogRequest.RenewLease, Deadline> granted = new LinkedHashMap<>();
+
+  LeaseEnds(Office office, LeaseNotes notes) {
     this.office = office;
+    this.notes = notes;
     this.endings = new SharedWork<>(office.scheduler);
+    this.inherited =
+        office.catalog.topology().layouts().stream()
+            .map(it -> it.spec().id())
+            .collect(Collectors.toSet());
+    this.earlierLeadersLeases = new Deadline(office.scheduler, Lease.LONGEST);
+  }
+
+  /** Comes before the lease is worked out, so a change that it misses finds it here. */
+  synchronized void noteGrant(CatalogRequest.RenewLease request) {
+    granted.putLast(request, new Deadline(office.scheduler, Lease.LONGEST));
+    while (!granted.isEmpty() && granted.firstEntry().getValue().passed()) {
+      granted.pollFirstEntry();
+    }
+  }
+
+  private synchronized Map<Long, Deadline> grantsOf(long dictionary) {
+    return granted.entrySet().stream()
+        .filter(it -> it.getKey().dictionary() == dictionary)
+        .collect(Collectors.toMap(it -> it.getKey().holder(), Map.Entry::getValue));
   }
 
   /**
-   * Returns once no node goes by a lease from before the change, which the catalog and the witness
-   * must have.
+   * Returns once no process goes by a lease from before the change, which the catalog and the
+   * witness must have.
    */
   void await(long dictionary, String change) {
     Proposed.run(
@@ -34,24 +83,44 @@ final class LeaseEnds {
   }
 
   private boolean end(long dictionary) {
-    Deadline over = new Deadline(office.scheduler, Lease.LONGEST);
+    Deadline allAreOver = new Deadline(office.scheduler, Lease.LONGEST);
+    Map<Long, Deadline> grants = grantsOf(dictionary);
+    Signal news = new Signal(office.scheduler);
+    CompletableFuture<List<Long>> byWitness = office.scheduler.fork(notes::holders);
+    news.raiseAfter(byWitness);
     Topology topology = office.catalog.topology();
-    List<Call<Reply.Done>> calls =
+    List<Call<Reply.LeaseEnded>> calls =
         topology.members().stream()
             .map(node -> office.call(topology, node.id(), new NodeRequest.EndLease(dictionary)))
-            .toList();
-    boolean reachedAll =
-        office.consensus.voters().stream().allMatch(it -> topology.memberAt(it).isPresent());
-    for (Call<Reply.Done> call : calls) {
-      try {
-        call.await(Lease.LONGEST);
-      } catch (PermacodeException unreached) {
-        reachedAll = false;
+            .collect(Collectors.toCollection(ArrayList::new));
+    calls.forEach(call -> news.raiseAfter(call.future()));
+    Set<Long> ended = new HashSet<>();
+    while (!allAreOver.passed()) {
+      CompletableFuture<Boolean> change = news.next();
+      calls.removeIf(call -> takeAnswer(call, ended));
+      grants.entrySet().removeIf(it -> ended.contains(it.getKey()) || it.getValue().passed());
+      if (grants.isEmpty()
+          && (earlierLeadersLeases.passed() || !inherited.contains(dictionary))
+          && byWitness.state() == Future.State.SUCCESS
+          && ended.containsAll(byWitness.resultNow())) {
+        break;
       }
+      office.scheduler.await(change, LOOK_AGAIN);
     }
-    if (!reachedAll) {
-      office.scheduler.sleep(over.left());
+    calls.forEach(Call::cancel);
+    return true;
+  }
+
+  /** Returns whether the call is over. */
+  private static boolean takeAnswer(Call<Reply.LeaseEnded> call, Set<Long> ended) {
+    if (!call.isDone()) {
+      return false;
     }
-    return reachedAll;
+    try {
+      ended.add(call.result().holder());
+    } catch (PermacodeException itsLeaseIsWaitedOut) {
+      // If it has one.
+    }
+    return true;
   }
 }

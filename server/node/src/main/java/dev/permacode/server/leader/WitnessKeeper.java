@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.records.Command;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.records.WitnessedVersion;
@@ -160,7 +161,7 @@ final class WitnessKeeper {
         return;
       }
       landed = held.get();
-      noteInCatalog(landed.values());
+      noteInCatalog(landed.values(), moment.topology().members().size());
       records = held;
       noteWitnessed(moment);
       noteTimeOfRound(office.scheduler.since(start));
@@ -183,14 +184,14 @@ final class WitnessKeeper {
     }
   }
 
-  private void noteInCatalog(Collection<Reached> held) {
+  private void noteInCatalog(Collection<Reached> held, int members) {
     if (!noting.isDone()) {
       // A slow voter answers once all that it was sent is synced, so more notes would starve this.
       office.await(noting);
     }
     List<WitnessedVersion> newer =
         held.stream()
-            .map(it -> new WitnessedVersion(it.dictionary(), it.head().version()))
+            .map(it -> new WitnessedVersion(it.dictionary(), it.head().version(), members))
             .filter(catalog::hasYetToNote)
             .toList();
     if (!newer.isEmpty()) {
@@ -298,6 +299,18 @@ final class WitnessKeeper {
 
   private boolean has(long dictionary, long version) {
     return record(dictionary).filter(it -> it.head().version() >= version).isPresent();
+  }
+
+  /**
+   * Whether the witness lacks the head, and nothing is known to stand in its way. A new resume may
+   * yet lose to another cluster, and a load on top of it would then fork the dictionary.
+   */
+  boolean isYetToRecord(long dictionary, Lineage history) {
+    return !isStopped(dictionary)
+        && record(dictionary)
+            .filter(it -> it.head().version() < history.head().version())
+            .filter(it -> it.resumptions().length == history.resumptions().size())
+            .isPresent();
   }
 
   /** Whether each dictionary is stopped, or is known to lack nothing that the witness has. */
@@ -418,15 +431,9 @@ final class WitnessKeeper {
   /** Returns once no other node can be given that id. */
   void requireRecordOfMember(int id) {
     require(
-        () -> hasRecorded(it -> it.topology().members().size() > id) || holdsAWitnessedVersion(id));
-  }
-
-  /** Such a node was admitted before that version, or has since proved a copy under its id. */
-  private boolean holdsAWitnessedVersion(int node) {
-    return catalog.topology().layouts().stream()
-        .filter(it -> it.shardsOf(node).length > 0)
-        .map(it -> it.spec().id())
-        .anyMatch(it -> catalog.head(it).version() > 0 && !catalog.isUnconfirmed(it, 1));
+        () ->
+            hasRecorded(it -> it.topology().members().size() > id)
+                || catalog.isConfirmedMember(id));
   }
 
   /** The newest version that anyone may have been told of, if that is not this head. */

@@ -107,6 +107,7 @@ final class WitnessRound {
   Optional<Map<Long, Reached>> run() {
     Optional<Claims> next = remembered;
     forget();
+    List<Closure> outrun = List.of();
     for (int tries = 0; tries < MOST_TRIES; tries++) {
       Claims all = next.orElseGet(() -> readAround(files.readRecord(office.consensus.identity())));
       next = Optional.empty();
@@ -135,12 +136,16 @@ final class WitnessRound {
       WitnessEntry entry = goesOn ? entryAfter(apart, lost, claims, rivals) : withDropsAlone(apart);
       requireOffice();
       boolean wasMarked = files.mark(before, witness.originOf(catalog));
+      outrun = List.of();
       if (claims.areNeededFor(entry) && !claims.areMadeFor(entry)) {
         next =
             write(before.record(), before.record().record().claiming(entry)).map(this::readAround);
-      } else if (!claims.areNeededFor(entry) || claims.press(entry)) {
+      } else if (claims.areNeededFor(entry) && !claims.press(entry)) {
+        outrun = claims.stopsOfResumesIn(entry);
+      } else {
         Optional<ClusterRecord> written = confirm(before, entry);
         if (written.isPresent()) {
+          written.get().mark().ifPresent(office.consensus::heed);
           boolean isListedAsBefore =
               wasMarked && identity == catalog.witness() && before.oldEntries().isEmpty();
           remembered =
@@ -148,6 +153,9 @@ final class WitnessRound {
           return Optional.of(furthestBeforeAnyFork(entry.dictionaries()));
         }
       }
+    }
+    if (!outrun.isEmpty()) {
+      office.propose(new Command.Close(outrun));
     }
     throw PermacodeException.unavailable(
         "Another cluster that shares a dictionary with this one keeps changing its record in "

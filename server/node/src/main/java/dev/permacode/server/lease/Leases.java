@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.server.witness.ErasureFiles;
+import dev.permacode.server.witness.LeaseNotes;
 import dev.permacode.server.witness.Tidings;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
@@ -56,6 +57,11 @@ public final class Leases {
   private final Witness witness;
   private final WitnessFiles files;
   private final ErasureFiles erasures;
+  private final LeaseNotes notes;
+
+  /** By which the leader tells this process from any other with the same folder or address. */
+  private final long process;
+
   private final LongSupplier cluster;
   private final Asking leader;
   private final Signal news;
@@ -70,6 +76,8 @@ public final class Leases {
     this.witness = witness;
     this.files = witness.files();
     this.erasures = witness.erasures();
+    this.notes = witness.leaseNotes(scheduler);
+    this.process = scheduler.randomLong();
     this.cluster = cluster;
     this.leader = leader;
     this.news = new Signal(scheduler);
@@ -117,8 +125,9 @@ public final class Leases {
   }
 
   /** The dictionary has changed, so no lease counts that was asked for before now. */
-  public void end(long dictionary) {
+  public Reply.LeaseEnded end(long dictionary) {
     holderOf(dictionary).end();
+    return new Reply.LeaseEnded(process);
   }
 
   /** Whether the witness now gives a lease on any of these. It waits for a moment at most. */
@@ -147,6 +156,7 @@ public final class Leases {
           scheduler.fork(
               () -> {
                 long start = scheduler.nanoTime();
+                notes.add(process);
                 lastReading =
                     new Reading(Tidings.read(files, erasures, cluster.getAsLong()), start);
                 return true;
@@ -277,7 +287,7 @@ public final class Leases {
       long start = scheduler.nanoTime();
       Lease lease;
       try {
-        lease = (Lease) leader.ask(new CatalogRequest.RenewLease(dictionary));
+        lease = (Lease) leader.ask(new CatalogRequest.RenewLease(dictionary, process));
       } catch (PermacodeException e) {
         leaderIsSilent = true;
         throw e;

@@ -3,6 +3,7 @@ package dev.permacode.server.witness;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.Closure;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.records.WitnessRecord;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * What concerns other clusters is claimed before it is confirmed. The leader writes the claim in
  * its own record, reads theirs, and rewrites each on condition that it is still as it was read.
  * Their next writes then fail, and they judge the claim before they confirm anything more. So a
- * commit need read nobody's files.
+ * commit need read nobody's files. verification/model/claims.pml checks these steps.
  */
 public record Claims(
     Witness witness, Scheduler scheduler, Catalog catalog, Contents own, Strangers strangers) {
@@ -95,8 +96,14 @@ public record Claims(
         .toList();
   }
 
-  /** Gives it its last resume's number, and for a new resume makes the owner file. */
+  /**
+   * Gives it its last resume's number, and for a new resume makes the owner file. One that is
+   * stopped before its evictions gets none, so a confirmed number shows that they were made.
+   */
   public Reached withItsTurn(Reached copy, Rivals rivals) {
+    if (isNewResume(copy) && !mayGiveCodes(copy)) {
+      return copy.withTurn(0);
+    }
     OptionalLong known = rivals.turnOf(copy.dictionary(), copy.resumptions());
     if (known.isPresent() || copy.resumptions().length == 0 || !mayGiveCodes(copy)) {
       return copy.withTurn(known.orElse(0));
@@ -146,15 +153,15 @@ public record Claims(
    * read.
    */
   public Optional<PermacodeException> doubtAbout(long dictionary, long origin) {
-    OptionalLong turn =
-        confirmedOf(dictionary).filter(it -> !it.isFreshRestore()).mapToLong(Reached::turn).max();
+    long turn = confirmedOf(dictionary).mapToLong(Reached::turn).max().orElse(0);
     return strangers.unread().entrySet().stream()
         .filter(
             file -> {
               long cluster = WitnessFiles.clusterOf(file.getKey());
-              return (turn.isEmpty() && dictionary != origin)
+              // The original has no owner file, and may be in any cluster.
+              return (turn == 0 && dictionary != origin)
                   || own.listing().contains(ContestedFlags.nameOf(cluster, origin))
-                  || witness.owners().mayHaveOwned(cluster, origin, turn.orElse(0));
+                  || witness.owners().mayHaveOwned(cluster, origin, turn);
             })
         .map(Map.Entry::getValue)
         .findFirst();
@@ -194,6 +201,28 @@ public record Claims(
         .allMatch(it -> it.replaceWith(it.record(), scheduler).isPresent());
   }
 
+  /**
+   * Stops for the new resumes that must evict another cluster. While their evictions keep failing,
+   * no dictionary's loads are confirmed.
+   */
+  public List<Closure> stopsOfResumesIn(WitnessEntry next) {
+    return takeovers(next).stream()
+        .filter(copy -> isFounded())
+        .flatMap(
+            copy ->
+                strangers.records().stream()
+                    .filter(theirs -> hasCopyOf(theirs, copy.origin()))
+                    .limit(1)
+                    // The catalog takes no stop for a code that it has been resumed after.
+                    .map(it -> new Closure(copy.dictionary(), tooBusy(it), copy.head().size() + 1)))
+        .toList();
+  }
+
+  private static String tooBusy(ClusterRecord theirs) {
+    return "Another cluster has this dictionary too, and commits too often for this one to take it over (see %s in the witness). Drop the dictionary there, or pause that cluster's loads, and resume it again."
+        .formatted(theirs.name());
+  }
+
   /** A dropped copy gives codes again only after a resume, whose own claim then meets this one. */
   private static boolean hasCopyOf(ClusterRecord theirs, long origin) {
     return WitnessFiles.reachedIn(List.of(theirs.record().entryWithClaim())).stream()
@@ -210,9 +239,7 @@ public record Claims(
       Deadline deadline = new Deadline(scheduler, TO_TRY_A_RIVAL);
       while (hasCopyOf(theirs, origin) && !isRewritten(theirs.readAgain())) {
         if (deadline.passed()) {
-          throw PermacodeException.invalid(
-              "Another cluster has this dictionary too, and commits too often for this one to take it over (see %s in the witness). Drop the dictionary there, or pause that cluster's loads, and run this again."
-                  .formatted(theirs.name()));
+          throw PermacodeException.invalid(tooBusy(theirs));
         }
       }
     }

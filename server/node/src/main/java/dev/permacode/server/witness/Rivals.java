@@ -34,6 +34,7 @@ public final class Rivals {
    * @param confirmed the newest version of the catalog's that surely came before the rival's
    * @param turn the number of the catalog's last resume
    * @param isGone whether the rival's record has been removed, and only its eviction tells of it
+   * @param isStopped whether the catalog's is
    */
   private record Rival(
       DictionarySpec spec,
@@ -42,7 +43,8 @@ public final class Rivals {
       long turn,
       String file,
       Reached theirs,
-      boolean isGone) {
+      boolean isGone,
+      boolean isStopped) {
     long size() {
       return theirs.head().size();
     }
@@ -78,10 +80,16 @@ public final class Rivals {
           .breakingATie(isTie && mayUseFormatSix);
     }
 
+    /** A resume that was stopped before it was confirmed may never have evicted the rival. */
+    private boolean hasFailedToTakeBack() {
+      return isStopped
+          && own.resumptions().stream().anyMatch(it -> it.version() > confirmed.version());
+    }
+
     Optional<Fork> fork() {
       long code = own.firstInUseAbove(confirmed.size());
       boolean isFinal = code <= size() && !theirs.isDropped() && !isGone;
-      return code <= own.head().size() && (isFinal || hasTakenOver())
+      return code <= own.head().size() && (isFinal || hasTakenOver() || hasFailedToTakeBack())
           ? Optional.of(Fork.withRival(spec.name(), confirmed.version(), code, file, isFinal))
           : Optional.empty();
     }
@@ -180,7 +188,17 @@ public final class Rivals {
                 long turn =
                     turnOf(spec.id(), Standing.resumptionsOf(lineage)).orElse(Long.MAX_VALUE);
                 boolean isGone = !own.strangers().contains(file);
-                all.add(new Rival(spec, lineage, confirmed(spec.id()), turn, file, theirs, isGone));
+                boolean isStopped = catalog.state(spec.id()).isStopped();
+                all.add(
+                    new Rival(
+                        spec,
+                        lineage,
+                        confirmed(spec.id()),
+                        turn,
+                        file,
+                        theirs,
+                        isGone,
+                        isStopped));
               }
             }
           });

@@ -75,6 +75,10 @@ public final class Witness {
     };
   }
 
+  public LeaseNotes leaseNotes(Scheduler scheduler) {
+    return new LeaseNotes(store, scheduler);
+  }
+
   public OwnerFiles owners() {
     return new OwnerFiles(store);
   }

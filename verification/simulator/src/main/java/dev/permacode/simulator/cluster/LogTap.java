@@ -118,6 +118,7 @@ public final class LogTap {
       if (isALeaders && sent.commands >= witnessed.commands) {
         witnessed = sent;
         witnessedIndex = record.at().orElseThrow().index();
+        noteIfWitnessedAlready();
       }
     };
   }

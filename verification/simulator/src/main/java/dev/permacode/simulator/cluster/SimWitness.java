@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
+import dev.permacode.records.StoredPosition;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessRecord;
 import dev.permacode.server.witness.WitnessStore;
@@ -202,6 +203,7 @@ public final class SimWitness {
     return files;
   }
 
+  /** The notes of leases don't count, since readers cause those. */
   public int writes() {
     return writes;
   }
@@ -210,6 +212,10 @@ public final class SimWitness {
     return files.entrySet().stream()
         .filter(file -> file.getKey().endsWith(RECORD))
         .map(file -> Frame.decode(WitnessRecord.class, file.getValue(), file.getKey()));
+  }
+
+  public List<StoredPosition> positions() {
+    return records().flatMap(it -> it.at().stream()).toList();
   }
 
   private Stream<WitnessEntry> entries() {
@@ -394,7 +400,7 @@ public final class SimWitness {
     public boolean create(String name, byte[] bytes) {
       arriveToWrite();
       boolean isNew = inSight().putIfAbsent(prefix + name, bytes) == null;
-      writes++;
+      writes += name.endsWith(".lease") ? 0 : 1;
       if (name.endsWith(".erased")) {
         onList.accept(
             HexFormat.fromHexDigitsToLong(name, 0, 16),

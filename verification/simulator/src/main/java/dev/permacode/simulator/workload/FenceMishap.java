@@ -1,5 +1,6 @@
 package dev.permacode.simulator.workload;
 
+import dev.permacode.records.StoredPosition;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness.Health;
@@ -22,7 +23,9 @@ final class FenceMishap {
     OLD_LOG,
     OLD_DISK,
     /** Only that its files are copies shows this, so the rest must wait for the leader. */
-    OLD_DISK_AND_OLD_RECORD
+    OLD_DISK_AND_OLD_RECORD,
+    /** Both are from before an earlier command. Only the voters that heard of that can tell. */
+    OLDER_SNAPSHOT_AND_RECORD
   }
 
   final Setback setback;
@@ -35,12 +38,12 @@ final class FenceMishap {
   private final Map<String, byte[]> oldRecords;
 
   /** Comes before the command. The catalog must have three voters or more, on the first hosts. */
-  FenceMishap(Cluster cluster, Host leader) {
+  FenceMishap(Cluster cluster, Host leader, Runnable earlierCommand) {
     this.cluster = cluster;
     this.chance = cluster.chance;
     this.leader = leader;
     // With fewer replicas an old disk would lose the last copy of some strings.
-    this.setback =
+    Setback chosen =
         cluster.settings.replicas() < 3
             ? chance.pick(List.of(Setback.NONE, Setback.OLD_LOG))
             : chance.pick(List.of(Setback.values()));
@@ -50,12 +53,23 @@ final class FenceMishap {
     this.oldDisk = forgetful.drive().imageAfterPowerLoss();
     this.oldRecords = new TreeMap<>(cluster.witness.files());
     oldRecords.keySet().removeIf(name -> !name.endsWith("-record"));
+    if (chosen == Setback.OLDER_SNAPSHOT_AND_RECORD && !movesTheRecordOn(earlierCommand)) {
+      chosen = Setback.OLD_DISK;
+    }
+    this.setback = chosen;
     cluster.world.log(
         "FAULT", () -> "%s will restart with %s".formatted(forgetful.name(), setback));
     followers.stream()
         .filter(it -> !it.equals(forgetful))
         .limit(cluster.voters() / 2)
         .forEach(Host::losePower);
+  }
+
+  private boolean movesTheRecordOn(Runnable command) {
+    List<StoredPosition> before = cluster.witness.positions();
+    command.run();
+    cluster.world.runFor(Duration.ofSeconds(2));
+    return !cluster.witness.positions().equals(before);
   }
 
   /** Comes during the command, or after it. */
@@ -71,10 +85,11 @@ final class FenceMishap {
         switch (setback) {
           case NONE -> forgetful.drive().imageAfterPowerLoss();
           case OLD_LOG -> withOldLog(forgetful.drive().imageAfterPowerLoss());
-          case OLD_DISK -> oldDisk;
+          case OLD_DISK, OLDER_SNAPSHOT_AND_RECORD -> oldDisk;
           case OLD_DISK_AND_OLD_RECORD -> oldDisk.copied();
         });
-    if (setback == Setback.OLD_DISK_AND_OLD_RECORD) {
+    if (setback == Setback.OLD_DISK_AND_OLD_RECORD
+        || setback == Setback.OLDER_SNAPSHOT_AND_RECORD) {
       cluster.witness.files().putAll(oldRecords);
     }
     cluster.witness.setHealth(Health.SOUND);

@@ -82,7 +82,9 @@ public final class HistoriesDrill {
     cluster.world.runFor(Duration.ofSeconds(5));
     for (int step = 0; step < 50; step++) {
       if (cluster.voters() >= 3 && cluster.leader().isPresent() && chance.oneIn(12)) {
-        actAroundAFence(new FenceMishap(cluster, cluster.leader().orElseThrow()));
+        actAroundAFence(
+            new FenceMishap(
+                cluster, cluster.leader().orElseThrow(), () -> awaitEnd(start(this::act))));
         continue;
       }
       SimProcess operator = start(this::act);

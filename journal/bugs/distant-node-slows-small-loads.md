@@ -1,6 +1,8 @@
 # A distant node slows small loads by more than half
 
 - **Found by:** `ZonesTest`, at 592bb037. It had passed by chance, on medians of 13 and 20 loads.
-- **Shows as:** With one follower of three 60 ms away, a small load takes 1.5 to 1.7 times as long, where the goal is 1.5. Over 40 s on each of six seeds, the medians were 65 to 70 ms without the fault and 103 to 113 with it. Every code is right.
-- **Cause:** Not traced. The distant node does lose its work. Each step then waits for the one near follower and not for the quicker of two, and the simulator's disks are uneven. On real nodes [the ratio was 1.1](../zones.md#measured-on-real-nodes), in single runs.
-- **Test:** `ZonesTest.norDoesADistantNode` has the same limit and workload, and is expected to fail. `aDistantNodeServesNoSmallLoadUntilItIsNear` keeps the old test's other assertions and its planted bug. No second reader has seen this.
+- **Showed as:** With one follower of three 60 ms away, a small load took 1.5 to 1.7 times as long in the simulator, where the goal is 1.5.
+- **Cause:** The simulator's disks, and not the distance. Its syncs take 0.1 to 50 ms at random, and are nearly all of a small load's time. With three near nodes each step waits for the second of three, and with two for the slower of both.
+  A follower that is switched off costs the same. On two seeds, with 20 s of loads each, the medians went from 69 and 69 ms to 104 and 107 with a distant follower, and from 73 and 63 to 102 and 103 with a dead one.
+  The trace shows no step that waits for the distant node. No protocol that needs a majority's syncs can do better, except by being slower when all are near.
+- **Fix:** None in the product. `ZonesTest.norDoesADistantNode` keeps its limit and workload, on disks whose syncs all take the same time. As an expected failure it had flipped with every change to the order of events.

@@ -384,6 +384,8 @@ class RivalsTest extends OperatedCluster {
     standby.call(it -> it.resume(IDS, 2));
 
     assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+    // It finds out at its next write.
+    assertThat(load("other", "x")).isPositive();
     assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
     busy.kill();
   }

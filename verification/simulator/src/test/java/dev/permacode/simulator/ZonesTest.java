@@ -14,7 +14,6 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +78,11 @@ class ZonesTest {
   }
 
   private static Stream assertThatLoadsKeepTheirPace(Consumer<Stream> fault) {
-    Stream stream = new Stream(new Scene(1, 3, 3, 6, 1 << 30, true));
+    return assertThatLoadsKeepTheirPace(new Scene(1, 3, 3, 6, 1 << 30, true), fault);
+  }
+
+  private static Stream assertThatLoadsKeepTheirPace(Scene scene, Consumer<Stream> fault) {
+    Stream stream = new Stream(scene);
     Duration usual = stream.loadFor(Duration.ofSeconds(3));
 
     fault.accept(stream);
@@ -122,11 +125,13 @@ class ZonesTest {
         stream.followers().getFirst().name(), () -> Duration.ofMillis(30));
   }
 
+  /** On uneven disks, merely to need both of two and not two of three takes 1.5 times as long. */
   @Test
-  void norDoesADistantNode() throws Exception {
-    KnownIssue.expectFailure(
-        "distant-node-slows-small-loads",
-        () -> assertThatLoadsKeepTheirPace(ZonesTest::moveAFollowerAway));
+  void norDoesADistantNode() {
+    Scene scene = new Scene(1, 3, 3, 6, 1 << 30, true);
+    scene.cluster.hosts().forEach(it -> it.drive().makeSteady());
+
+    assertThatLoadsKeepTheirPace(scene, ZonesTest::moveAFollowerAway);
   }
 
   @Test

@@ -73,6 +73,8 @@ public final class Drive {
 
   private record NameChange(String folder, Consumer<Map<String, Inode>> change) {}
 
+  boolean isSteady;
+
   public Drive(World world) {
     this.world = world;
   }
@@ -94,6 +96,11 @@ public final class Drive {
   /** From now on reads take time. The cache starts empty. */
   public void runAt(DiskSpeed speed) {
     device = new Device(world, speed);
+  }
+
+  /** From now on, every sync takes the same time. */
+  public void makeSteady() {
+    isSteady = true;
   }
 
   /** As when other work takes the machine's memory. A node's own cache stays. */

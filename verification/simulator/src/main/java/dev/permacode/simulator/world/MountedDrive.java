@@ -11,6 +11,8 @@ import java.util.OptionalLong;
 
 /** One folder of a drive, as one process sees it. */
 final class MountedDrive implements Disk {
+  /** The mean of the waits, which otherwise differ 500-fold. */
+  private static final Duration USUAL_WAIT = Duration.ofMillis(8);
 
   private static final int MOST_READS_TOGETHER = 16;
 
@@ -49,7 +51,7 @@ final class MountedDrive implements Disk {
   private void beginChange(String operation, String name, Runnable halfDone) {
     process.proceed();
     if (operation.equals("sync") || world.chance().oneIn(16)) {
-      process.spend(world.chance().micros(100, 50_000));
+      process.spend(drive.isSteady ? USUAL_WAIT : world.chance().micros(100, 50_000));
     }
     begin(operation, name, halfDone);
     if (!operation.equals("write")) {

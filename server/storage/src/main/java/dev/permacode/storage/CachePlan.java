@@ -81,7 +81,10 @@ public final class CachePlan {
    * since it lets go of all else.
    */
   public void keepOutlines(BooleanSupplier mayGoOn) {
-    cache.keep(List.of(), tablesOf(served), mayGoOn);
+    Ranges ranges = tablesOf(served);
+    // A search would read each as it first came to the slab, one at a time.
+    served.forEach(shard -> wantContents(slabsOf(shard), ranges));
+    cache.keep(List.of(), ranges, mayGoOn);
   }
 
   /** Has the cache keep as much as fits, and sets pages aside for {@link #buildFilters}. */
@@ -175,15 +178,8 @@ public final class CachePlan {
     whole.stream().sorted(busiestFirst).forEach(run -> run.wantAll(ranges));
     List<Piece> pieces = new ArrayList<>();
     for (Shard shard : shards) {
-      List<Slab> slabs =
-          shard.holding.chain().links().stream()
-              .map(Link::slab)
-              .filter(slab -> !slab.isDamaged())
-              .toList();
-      for (Slab slab : slabs) {
-        SlabHeader header = slab.header();
-        slab.want(ranges, header.contentsOffset(), header.length() - header.contentsOffset());
-      }
+      List<Slab> slabs = slabsOf(shard);
+      wantContents(slabs, ranges);
       cut(slabs, pieces);
     }
     pieces.sort(Comparator.comparingDouble(Piece::age));
@@ -198,6 +194,20 @@ public final class CachePlan {
         .sorted(busiestFirst)
         .forEach(run -> run.wantAll(ranges));
     add(pieces.subList(newest, pieces.size()), ranges);
+  }
+
+  private static List<Slab> slabsOf(Shard shard) {
+    return shard.holding.chain().links().stream()
+        .map(Link::slab)
+        .filter(slab -> !slab.isDamaged())
+        .toList();
+  }
+
+  private static void wantContents(List<Slab> slabs, Ranges ranges) {
+    for (Slab slab : slabs) {
+      SlabHeader header = slab.header();
+      slab.want(ranges, header.contentsOffset(), header.length() - header.contentsOffset());
+    }
   }
 
   private static void add(List<Piece> pieces, Ranges ranges) {

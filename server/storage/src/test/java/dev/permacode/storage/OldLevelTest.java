@@ -279,6 +279,20 @@ class OldLevelTest {
   }
 
   @Test
+  void afterAStartNoSearchWaitsForASlabsContents() {
+    load(20_000, 20_000, 20_000);
+    fold(16_000);
+    replica.restart();
+    replica.holdings.slabsInUse().forEach(Slab::forgetPages);
+    CachePlan plan = new CachePlan(replica.holdings.cache());
+    replica.holdings.addTo(plan, _ -> true);
+    plan.keepOutlines(() -> true);
+    long before = replica.holdings.cache().bytesRead();
+    replica.holdings.slabsInUse().forEach(Slab::openAgain);
+    assertThat(replica.holdings.cache().bytesRead()).isEqualTo(before);
+  }
+
+  @Test
   void aLostSliceIsRebuiltAloneFromItsShareOfTheStrings() {
     load(40_000, 100, 100, 40_000);
     fold(10_000);

@@ -363,9 +363,14 @@ public final class Lab implements Closeable {
     long copies = load.result().required("size").asLong() * replicas();
     Figures figures =
         load.figures().with("bytes_a_string", (double) cluster.diskBytes() / (double) copies);
-    load.result().optional("strikes").ifPresent(count -> figures.with("strikes", count.asDouble()));
-    load.result()
-        .valueStream()
+    return figures.with(phasesOf(load.result()));
+  }
+
+  /** A load's own account of itself. */
+  public static Figures phasesOf(JsonNode load) {
+    Figures figures = new Figures();
+    load.optional("strikes").ifPresent(count -> figures.with("strikes", count.asDouble()));
+    load.valueStream()
         .flatMap(JsonNode::propertyStream)
         .forEach(
             phase -> figures.with("phase_" + phase.getKey() + "_s", phase.getValue().asDouble()));

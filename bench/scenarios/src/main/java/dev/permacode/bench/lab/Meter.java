@@ -76,15 +76,17 @@ public final class Meter {
     Thread.ofPlatform().daemon().start(this::sampleUntilFinished);
     try {
       double machineBefore = Proc.machineCoreSeconds();
+      double kernelBefore = Proc.kernelCoreSeconds();
       long start = System.nanoTime();
       T result = work.run();
       double wall = secondsSince(start);
+      double kernel = Proc.kernelCoreSeconds() - kernelBefore;
       double writer = writerCoreSeconds() - writerBefore;
       double others = Proc.machineCoreSeconds() - machineBefore - writer - (sample() - nodesBefore);
       double settling = awaitIdleNodes();
       Figures figures =
           figures(wall, writerCoreSeconds() - writerBefore, sample() - nodesBefore, settling);
-      return new Measured<>(result, figures.with("others_core_s", Math.max(0, others)));
+      return new Measured<>(result, figures.with("others_core_s", Math.max(0, others)).with("kernel_core_s", kernel));
     } finally {
       finished = true;
     }

@@ -24,8 +24,17 @@ public final class Proc {
 
   /** The time that all cores together have been busy, or taken away by a hypervisor. */
   static double machineCoreSeconds() throws IOException {
+    return machineSeconds(1, 2, 3, 6, 7, 8);
+  }
+
+  /** The part of that which was in the kernel, where a first touch of memory is paid for. */
+  static double kernelCoreSeconds() throws IOException {
+    return machineSeconds(3);
+  }
+
+  private static double machineSeconds(int... columns) throws IOException {
     String[] fields = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
-    return IntStream.of(1, 2, 3, 6, 7, 8).mapToDouble(i -> Double.parseDouble(fields[i])).sum()
+    return IntStream.of(columns).mapToDouble(i -> Double.parseDouble(fields[i])).sum()
         / TICKS_A_SECOND;
   }
 

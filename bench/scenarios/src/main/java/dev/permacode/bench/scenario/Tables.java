@@ -8,6 +8,7 @@ import dev.permacode.bench.check.Ledger;
 import dev.permacode.bench.check.Outputs;
 import dev.permacode.bench.data.Format;
 import dev.permacode.bench.data.Input;
+import dev.permacode.bench.lab.DiskTrial;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Lake;
@@ -35,8 +36,8 @@ public final class Tables extends Scenario {
   @Option(names = "--hours", description = "Of each way. Default: 3.")
   private int hours = 3;
 
-  @Option(names = "--warm-up", description = "Hours before those, left out. Default: 1.")
-  private int warmUp = 1;
+  @Option(names = "--warm-up", description = "Hours before those, left out. Default: 2.")
+  private int warmUp = 2;
 
   @Option(names = "--in-spark", description = "Time the Spark connector too.")
   private boolean inSpark;
@@ -100,16 +101,20 @@ public final class Tables extends Scenario {
     int hour = lake.append(Lake.EVENTS, input);
     Measured<JsonNode> load = lab.measure(() -> lake.load(lab.cluster()));
     lake.takeOutputOf(hour, input);
-    lab.check(input, Lake.CODE_COLUMN, load.result().required("counts").required(0));
-    return load.figures();
+    JsonNode counts = load.result().required("counts").required(0);
+    lab.check(input, Lake.CODE_COLUMN, counts);
+    return load.figures().with(Lab.phasesOf(counts));
   }
 
   private static Figures intoFolder(Lab lab, Input input) throws IOException {
     Path out = Lab.outputOf(input).folder();
     Measured<JsonNode> load =
         lab.measure(() -> lab.cluster().run("load", Lab.DICTIONARY, input.folder(), "--out", out));
+    long bytes = FileUtils.sizeOfDirectory(out.toFile());
     lab.check(input, load.result());
-    return load.figures();
+    // In the output's place, so that the disk is as full as it was for the load.
+    double disk = DiskTrial.run(out, bytes).get("disk_s");
+    return load.figures().with(Lab.phasesOf(load.result())).with("disk_s", disk);
   }
 
   private static Figures inSpark(Lab lab, Lake lake, SparkApplication spark, Input input)

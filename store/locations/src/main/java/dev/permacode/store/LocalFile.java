@@ -239,12 +239,7 @@ public record LocalFile(Path path, Path spelling) implements Location {
   static void write(Path file, Audience audience, boolean durable, Contents contents)
       throws IOException {
     try (FileChannel channel = LocalPermissions.create(file, audience)) {
-      if (durable && TrialDirect.isOn(file)) {
-        try (TrialDirect out = new TrialDirect(file)) {
-          contents.writeTo(out);
-          out.finish(channel);
-        }
-      } else if (durable) {
+      if (durable) {
         FlushingOutput out = new FlushingOutput(channel);
         contents.writeTo(out);
         out.finish();

@@ -69,11 +69,6 @@ public final class Tables extends Scenario {
       Way table = new Way("table", hour -> intoTable(lab, lake, hour));
       Way folder = new Way("folder", hour -> intoFolder(lab, hour));
       List<Way> ways = new ArrayList<>(List.of(table, folder));
-      ways.add(new Way("direct", hour -> {
-        Path flag = lab.subfolder("direct");
-        java.nio.file.Files.createFile(flag);
-        try { return intoTable(lab, lake, hour); } finally { java.nio.file.Files.delete(flag); }
-      }));
       if (spark != null) {
         ways.add(new Way("spark", hour -> inSpark(lab, lake, spark, hour)));
       }

@@ -91,11 +91,8 @@ def create_all(lake: Lake) -> None:
     create(lake, "avro", 2, ", 'write.format.default'='avro'", NESTED)
     create_imported(lake)
     create(lake, "defaults3", 3)
-    assert lake.spark._jvm is not None
-    iceberg = lake.spark._jvm.org.apache.iceberg
-    iceberg.spark.Spark3Util.loadIcebergTable(
-        lake.spark._jsparkSession, "lake.db.defaults3"
-    ).updateSchema().addColumn(
+    iceberg = lake.iceberg()
+    lake.table("defaults3").updateSchema().addColumn(
         "who",
         iceberg.types.Types.StringType.get(),
         None,

@@ -2,9 +2,11 @@
 
 import argparse
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import awkward
+import catalogs
 from awkward import JOBS
 from churn import Churn
 from judge import check_coded, check_counts, check_in
@@ -50,19 +52,33 @@ def count_all(lake: Lake) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "jars", nargs="+", type=Path, help="Iceberg's runtime for Spark, and SQLite's driver"
+        "jars", nargs="+", type=Path, help="Iceberg's runtime for Spark, and the drivers"
     )
-    parser.add_argument("--port", type=int, default=17500, help="the first of 21")
+    parser.add_argument("--port", type=int, default=17500, help="the first of 23")
     parser.add_argument("--pyiceberg", type=Path, required=True, help="a Python that has it")
     parser.add_argument("--java", type=Path, required=True, help="of release 25, for Trino")
     parser.add_argument("--trino", required=True, help="its class path")
+    parser.add_argument("--rest", required=True, help="the REST server's class path")
+    parser.add_argument("--catalog", choices=["sqlite", "postgres", "rest"], default="sqlite")
+    parser.add_argument("--workers", type=int, default=0, help="for half of the churn's runs")
     parser.add_argument("--only", choices=["awkward", "churn"])
     parser.add_argument("--rounds", type=int, default=16)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    lake = Lake(Path(tempfile.mkdtemp(prefix="tables-")), options.jars, options.port)
-    print("The tables are in", lake.folder, flush=True)
-    try:
+    folder = Path(tempfile.mkdtemp(prefix="tables-"))
+    print("The tables are in", folder, flush=True)
+    with ExitStack() as servers:
+        if options.catalog == "rest":
+            port = options.port + 21
+            catalog = catalogs.over_rest(folder, port, options.java, options.rest, servers)
+        elif options.catalog == "postgres":
+            catalog = catalogs.in_postgres(folder, options.port + 21, servers)
+        else:
+            catalog = catalogs.in_sqlite(folder)
+        lake = Lake(folder, catalog, options.jars, options.port)
+        servers.callback(lake.stop_cluster)
+        for _ in range(options.workers):
+            lake.start_worker()
         # They end with their input, when this process does.
         others: list[Reader] = [
             Pyiceberg(lake, options.pyiceberg),
@@ -78,8 +94,6 @@ def main() -> None:
                 count_all(lake)
         if options.only != "awkward":
             Churn(lake, [Spark(lake), *others], options.seed).play(options.rounds)
-    finally:
-        lake.stop_cluster()
 
 
 if __name__ == "__main__":

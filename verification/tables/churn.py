@@ -8,6 +8,7 @@ from subprocess import Popen
 from threading import Timer
 
 from awkward import MERGE_ON_READ, Job, create
+from catalogs import PASSWORD
 from judge import (
     check_bitmaps_in,
     check_coded,
@@ -38,14 +39,18 @@ class Churn:
         lake.run("create", self.dictionary, "--as", "bytes", "--replicas", 1)
 
     def commands(self) -> list[list[str]]:
+        shared = [
+            f"load {self.dictionary} @busy --column uid --out @{JOB.target}",
+            f"bitmap @{JOB.target} --by ts_day --by campaign --since all --out @busy_users",
+            f"decode {self.dictionary} @{JOB.target} --column uid_code --out @busy_decoded",
+        ]
+        lines = [
+            line + " --on-workers" * bool(self.lake.workers and self.random.randrange(2))
+            for line in shared
+        ]
         return [
             [*line.split(), "--step-size", "300k", "--rebuild"]
-            for line in [
-                f"load {self.dictionary} @busy --column uid --out @{JOB.target}",
-                f"bitmap @{JOB.target} --by ts_day --by campaign --since all --out @busy_users",
-                f"decode {self.dictionary} @{JOB.target} --column uid_code --out @busy_decoded",
-                f"export {self.dictionary} --out @busy_labels",
-            ]
+            for line in [*lines, f"export {self.dictionary} --out @busy_labels"]
         ]
 
     def append(self) -> None:
@@ -135,10 +140,12 @@ class Churn:
             load, *others = self.commands()
             runs = [
                 self.lake.start(*words, "--local")
-                for words in [load, load, self.random.choice(others)]
+                for words in [load, self.commands()[0], self.random.choice(others)]
             ]
             change = changes[(self.seed + number) % len(changes)]
-            for victim in self.random.sample(runs, 2):
+            # One worker is killed too, if another is left to redo its batches.
+            doomed = [self.lake.workers.pop(0)] if len(self.lake.workers) > 1 else []
+            for victim in [*self.random.sample(runs, 2), *doomed]:
                 Timer(self.random.uniform(1, LONGEST_RUN_SECONDS), victim.kill).start()
             with ThreadPoolExecutor() as threads:
                 reading = threads.submit(self.read_beside, runs)
@@ -151,6 +158,10 @@ class Churn:
                     True,
                     errors,
                 )
+                expect(PASSWORD in errors, False, "a password in a command's errors")
+            for worker in doomed:
+                worker.wait()
+                self.lake.start_worker()
             self.read_once("after")
             self.settle()
             print(

@@ -1,19 +1,18 @@
-"""A Spark session and a cluster that share one SQLite catalog, all in one folder."""
+"""A Spark session and a cluster that share one catalog, all in one folder."""
 
 import json
 import os
-import sqlite3
 import subprocess
-from contextlib import closing
+import time
 from pathlib import Path
 from typing import Any
 
+from catalogs import PASSWORD, QUICK_START, Catalog
 from pyspark.sql import DataFrame, SparkSession
 
 CHECKOUT = Path(__file__).resolve().parents[2]
 PERMACODE = str(CHECKOUT / "bin/permacode")
 REFUSED_OR_UNSETTLED = (1, 3)
-QUICK_START = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=300m"
 SOURCE_SNAPSHOT = "permacode.source-snapshot"
 EXTENSIONS = "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"
 
@@ -21,17 +20,15 @@ EXTENSIONS = "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"
 class Lake:
     """Spark writes the sources and judges the targets. Permacode's commands run as processes."""
 
-    def __init__(self, folder: Path, jars: list[Path], port: int) -> None:
+    def __init__(self, folder: Path, shared: Catalog, jars: list[Path], port: int) -> None:
         self.folder = folder
         self.port = port
-        self.address = f"{folder}/catalog.db"
+        self.catalog = shared
+        self.workers: list[subprocess.Popen[bytes]] = []
         catalog: dict[str, Any] = {
             "spark.sql.catalog.lake": "org.apache.iceberg.spark.SparkCatalog",
-            "spark.sql.catalog.lake.type": "jdbc",
-            "spark.sql.catalog.lake.uri": f"jdbc:sqlite:{self.address}?busy_timeout=60000",
-            "spark.sql.catalog.lake.warehouse": f"file://{folder}/tables",
             "spark.sql.catalog.lake.cache-enabled": "false",
-        }
+        } | {f"spark.sql.catalog.lake.{key}": value for key, value in shared.spark.items()}
         settings = folder / "catalogs.properties"
         settings.write_text("".join(f"{key}={value}\n" for key, value in catalog.items()))
         self.environment = os.environ | {"PERMACODE_CATALOGS": str(settings)}
@@ -74,8 +71,23 @@ class Lake:
         )
         self.environment["PERMACODE_CLUSTER"] = (cluster / "address").read_text().strip()
 
+    def start_worker(self) -> None:
+        """It takes the cluster's jobs."""
+        log = self.folder / f"worker-{time.monotonic_ns()}.log"
+        command = [PERMACODE, "worker", "--root", self.catalog.root, "--memory", "600m"]
+        with log.open("w") as output:
+            worker = subprocess.Popen(command, env=self.environment, stdout=output, stderr=output)
+        self.workers.append(worker)
+        while "Taking the cluster's work" not in log.read_text():
+            assert worker.poll() is None, f"It has ended. See {log}."
+            time.sleep(0.1)
+
     def stop_cluster(self) -> None:
+        for worker in self.workers:
+            worker.kill()
         self.run("cluster", "stop", "--dir", self.folder / "cluster")
+        for log in [*self.folder.glob("worker-*.log"), *self.folder.glob("cluster/**/*.log")]:
+            assert PASSWORD not in log.read_text(), f"{log} has a password."
 
     def sql(self, query: str) -> DataFrame:
         return self.spark.sql(query)
@@ -88,11 +100,18 @@ class Lake:
         """In a fixed order."""
         return sorted((tuple(row) for row in self.sql(query).collect()), key=repr)
 
+    def iceberg(self) -> Any:
+        """The library's package, in Spark's JVM."""
+        assert self.spark._jvm is not None
+        return self.spark._jvm.org.apache.iceberg
+
+    def table(self, name: str) -> Any:
+        session = self.spark._jsparkSession
+        return self.iceberg().spark.Spark3Util.loadIcebergTable(session, f"lake.db.{name}")
+
     def metadata_of(self, table: str) -> Any:
-        with closing(sqlite3.connect(self.address, timeout=60)) as catalog:
-            query = "select metadata_location from iceberg_tables where table_name = ?"
-            [(path,)] = catalog.execute(query, [table])
-        return json.loads(Path(path.removeprefix("file:")).read_text())
+        current = self.table(table).operations().current()
+        return json.loads(self.iceberg().TableMetadataParser.toJson(current))
 
     def snapshots_of(self, table: str) -> set[int]:
         return {it["snapshot-id"] for it in self.metadata_of(table)["snapshots"]}

@@ -1,4 +1,4 @@
-"""Scans the catalog whose file is the argument. Each line of input is a scan's arguments in JSON.
+"""Scans the catalog that the argument sets up. Each line of input is a scan's arguments in JSON.
 
 Each is answered with the rows, or with the error.
 """
@@ -14,7 +14,7 @@ def text_of(cell: object) -> str:
     return b64encode(cell).decode() if isinstance(cell, bytes) else repr(cell)
 
 
-catalog = load_catalog("lake", type="sql", uri=f"sqlite:///{sys.argv[1]}")
+catalog = load_catalog("lake", **json.loads(sys.argv[1]))
 for line in sys.stdin:
     request = json.loads(line)
     answer: object

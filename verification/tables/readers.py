@@ -8,9 +8,9 @@ from pathlib import Path
 from threading import Lock
 from typing import Any
 
-from lake import QUICK_START, Lake
+from catalogs import HERE, QUICK_START
+from lake import Lake
 
-HERE = Path(__file__).resolve().parent
 Rows = list[tuple[Any, ...]]
 
 
@@ -93,7 +93,8 @@ class Shell:
 class Trino(SqlReader):
     def __init__(self, lake: Lake, java: Path, class_path: str, port: int) -> None:
         flags = [*QUICK_START.split(), "-Xmx2g", "--add-modules=jdk.incubator.vector"]
-        program = ["-cp", class_path, HERE / "trino/TrinoShell.java", lake.address, port]
+        settings = json.dumps(lake.catalog.trino)
+        program = ["-cp", class_path, HERE / "trino/TrinoShell.java", settings, port]
         self.shell = Shell([java, *flags, *program], lake.folder / "trino.log")
 
     def query(self, sql: str) -> Rows:
@@ -102,7 +103,8 @@ class Trino(SqlReader):
 
 class Pyiceberg(Reader):
     def __init__(self, lake: Lake, python: Path) -> None:
-        command: list[object] = [python, HERE / "pyiceberg_shell.py", lake.address]
+        settings = json.dumps(lake.catalog.pyiceberg)
+        command: list[object] = [python, HERE / "pyiceberg_shell.py", settings]
         self.shell = Shell(command, lake.folder / "pyiceberg.log")
 
     def rows(

@@ -10,10 +10,9 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.time.temporal.Temporal;
-import java.util.Map;
 
 /**
- * A whole Trino server on the catalog whose file is the first argument, and on the port that is the
+ * A whole Trino server on the catalog that the first argument sets up, and on the port that is the
  * second. Each line of input is a query in JSON, and is answered with its rows or its error.
  */
 public final class TrinoShell {
@@ -33,17 +32,7 @@ public final class TrinoShell {
             session, server -> server.addProperty("http-server.http.port", arguments[1]))) {
       trino.installPlugin(new IcebergPlugin());
       trino.createCatalog(
-          "lake",
-          "iceberg",
-          Map.of(
-              "iceberg.catalog.type", "jdbc",
-              "iceberg.jdbc-catalog.catalog-name", "lake",
-              "iceberg.jdbc-catalog.driver-class", "org.sqlite.JDBC",
-              "iceberg.jdbc-catalog.connection-url", "jdbc:sqlite:" + arguments[0],
-              "iceberg.jdbc-catalog.default-warehouse-dir", "local:///unused",
-              "iceberg.jdbc-catalog.schema-version", "V0",
-              "fs.local.enabled", "true",
-              "local.location", "/"));
+          "lake", "iceberg", json.readerForMapOf(String.class).readValue(arguments[0]));
       for (String line; (line = IO.readln()) != null; ) {
         Object answer;
         try {

@@ -8,8 +8,8 @@ import java.time.Duration;
 
 /**
  * Tells whether one of a worker's disks hangs, by a small operation on a thread of its own. A job's
- * own {@link WatchedTransport} can't tell that while another job keeps the process busy. A disk
- * that gives errors needs no probe, since the batch then fails and goes to another worker.
+ * {@link FileWaits} don't cover its spills, and only a probe makes a worker leave. A disk that
+ * gives errors needs no probe, since the batch then fails and goes to another worker.
  */
 final class DiskProbe {
   /** As for a node's disk. */
@@ -45,7 +45,7 @@ final class DiskProbe {
 
   /**
    * A root is the users', so nothing is written. A network mount asks its server, but a local disk
-   * answers from memory, so its hang is missed.
+   * answers from memory, so only a job's {@link FileWaits} show its hang.
    */
   static DiskProbe ofRoot(Path root) {
     return new DiskProbe("root " + root, HUNG_AFTER, root.toFile()::getUsableSpace);

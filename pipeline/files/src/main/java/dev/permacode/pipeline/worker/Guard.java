@@ -31,6 +31,8 @@ final class Guard {
       Pattern.compile("/(_permacode(/(log|open)(/[^/]+)?)?|(_permacode-|\\.permacode-)[^/]*)$");
 
   final int callersUmask;
+  final FileWaits waits = new FileWaits();
+
   private final Roots roots;
   private final Limits caller;
   private final List<String> granted;
@@ -66,17 +68,26 @@ final class Guard {
             ? stores.computeIfAbsent(table, roots.tables::open).files().apply(text)
             : Locations.of(text);
     try {
-      if (location instanceof LocalFile && (text + "/").contains("/../")) {
-        location = location.aliases().getFirst();
-      }
-      Location real = judged(location, false);
-      if (!real.equals(location)) {
-        passed.addAll(realFoldersOf(location));
-      }
+      return new Guarded(waitsFor(location).get(() -> admitted(location, text)), this);
     } catch (IOException e) {
       throw invalid(e);
     }
-    return new Guarded(location, this);
+  }
+
+  private Location admitted(Location given, String text) throws IOException {
+    Location location =
+        given instanceof LocalFile && (text + "/").contains("/../")
+            ? given.aliases().getFirst()
+            : given;
+    if (!judged(location, false).equals(location)) {
+      passed.addAll(realFoldersOf(location));
+    }
+    return location;
+  }
+
+  /** Nobody watches the waits for an object store, whose requests have time limits. */
+  FileWaits waitsFor(Location location) {
+    return location instanceof LocalFile ? waits : new FileWaits();
   }
 
   private static List<Location> realFoldersOf(Location path) throws IOException {

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.worker;
 
 import dev.permacode.store.Audience;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 record Guarded(Location inner, Guard guard) implements Location {
   private Location guarded(Location other) {
     return new Guarded(other, guard);
+  }
+
+  private FileWaits waits() {
+    return guard.waitsFor(inner);
+  }
+
+  /** A store's channel stays as it is, since readers tell it which ranges to fetch. */
+  private SeekableByteChannel watched(SeekableByteChannel channel) {
+    return inner instanceof LocalFile ? waits().over(channel) : channel;
   }
 
   private Audience callers(Audience audience) {
@@ -38,42 +48,42 @@ record Guarded(Location inner, Guard guard) implements Location {
 
   @Override
   public Location real() throws IOException {
-    return guarded(inner.real());
+    return waits().get(() -> guarded(inner.real()));
   }
 
   @Override
   public List<Location> aliases() throws IOException {
-    return inner.aliases().stream().map(this::guarded).toList();
+    return waits().get(() -> inner.aliases().stream().map(this::guarded).toList());
   }
 
   @Override
   public @Nullable Status status() throws IOException {
-    return inner.status();
+    return waits().<@Nullable Status>get(inner::status);
   }
 
   @Override
   public boolean isFolder() throws IOException {
-    return inner.isFolder();
+    return waits().get(inner::isFolder);
   }
 
   @Override
   public SortedMap<String, Status> list(String prefix) throws IOException {
-    return guard.toList(inner).list(prefix);
+    return waits().get(() -> guard.toList(inner).list(prefix));
   }
 
   @Override
   public Map<String, Status> statuses(Set<String> names) throws IOException {
-    return inner.statuses(names);
+    return waits().get(() -> inner.statuses(names));
   }
 
   @Override
   public Set<String> mayHave(Set<String> names) throws IOException {
-    return inner.mayHave(names);
+    return waits().get(() -> inner.mayHave(names));
   }
 
   @Override
   public boolean mayBeAnEmptyFolder() throws IOException {
-    return inner.mayBeAnEmptyFolder();
+    return waits().get(inner::mayBeAnEmptyFolder);
   }
 
   @Override
@@ -83,66 +93,73 @@ record Guarded(Location inner, Guard guard) implements Location {
 
   @Override
   public Set<String> names() throws IOException {
-    return guard.toList(inner).names();
+    return waits().get(() -> guard.toList(inner).names());
   }
 
   @Override
   public SeekableByteChannel open() throws IOException {
-    return guard.toRead(inner).open();
+    return watched(waits().get(() -> guard.toRead(inner).open()));
   }
 
   @Override
   public SeekableByteChannel open(Status seen) throws IOException {
-    return guard.toRead(inner).open(seen);
+    return watched(waits().get(() -> guard.toRead(inner).open(seen)));
   }
 
   @Override
   public boolean changedUnderReaders(Status seen) throws IOException {
-    return inner.changedUnderReaders(seen);
+    return waits().get(() -> inner.changedUnderReaders(seen));
   }
 
   @Override
   public Audience audience() throws IOException {
-    return inner.audience();
+    return waits().get(inner::audience);
   }
 
   @Override
   public void restrictTo(Audience audience) throws IOException {
-    guard.toUse(inner, true).restrictTo(callers(audience));
+    waits().run(() -> guard.toUse(inner, true).restrictTo(callers(audience)));
   }
 
   @Override
   public void checkWritable() throws IOException {
-    inner.checkWritable();
+    waits().run(inner::checkWritable);
   }
 
   @Override
   public boolean isSafeToShare() throws IOException {
-    return guard.toUse(inner, true).isSafeToShare();
+    return waits().get(() -> guard.toUse(inner, true).isSafeToShare());
   }
 
   @Override
   public void makeLikeParent(Audience audience) throws IOException {
-    guard.toUse(inner, true).makeLikeParent(callers(audience));
+    waits().run(() -> guard.toUse(inner, true).makeLikeParent(callers(audience)));
   }
 
   @Override
   public boolean create(Audience audience, byte[] bytes) throws IOException {
-    return guard.toChange(inner).create(callers(audience), bytes);
+    return waits().get(() -> guard.toChange(inner).create(callers(audience), bytes));
   }
 
   /** A draft changes nothing, so it is judged as a read is. */
   @Override
   public void draft(Location draft, Audience audience, boolean durable, Contents contents)
       throws IOException {
-    guard
-        .toUse(inner, false)
-        .draft(guard.toUse(((Guarded) draft).inner, false), callers(audience), durable, contents);
+    waits()
+        .run(
+            () ->
+                guard
+                    .toUse(inner, false)
+                    .draft(
+                        guard.toUse(((Guarded) draft).inner, false),
+                        callers(audience),
+                        durable,
+                        waits().over(contents)));
   }
 
   @Override
   public void publish(Location draft) throws IOException {
-    guard.toChange(inner).publish(guard.toChange(((Guarded) draft).inner));
+    waits().run(() -> guard.toChange(inner).publish(guard.toChange(((Guarded) draft).inner)));
   }
 
   @Override
@@ -152,17 +169,17 @@ record Guarded(Location inner, Guard guard) implements Location {
 
   @Override
   public void discard() throws IOException {
-    guard.toChange(inner).discard();
+    waits().run(() -> guard.toChange(inner).discard());
   }
 
   @Override
   public void delete() throws IOException {
-    guard.toChange(inner).delete();
+    waits().run(() -> guard.toChange(inner).delete());
   }
 
   @Override
   public void flush() throws IOException {
-    inner.flush();
+    waits().run(inner::flush);
   }
 
   @Override

@@ -21,24 +21,34 @@ final class WatchedTransport implements Transport {
   private static final int LONGEST_HEARTBEAT_BYTES = 4096;
 
   private final Transport transport;
+  private final FileWaits files;
   private final LongAdder calls = new LongAdder();
   private final Map<Long, Long> workByRun = new ConcurrentHashMap<>();
+  private long megabytes;
 
-  WatchedTransport(Transport transport) {
+  WatchedTransport(Transport transport, FileWaits files) {
+    this.files = files;
     this.transport = transport;
   }
 
   /**
    * It stands still while the job asks nothing of the cluster, and the process moves no megabyte.
    * The kernel's count covers every phase's files and stores. Waits for the cluster end by
-   * themselves.
+   * themselves. While the job waits for a disk that doesn't answer, the megabytes are other jobs'.
    */
-  long count() {
+  synchronized long count() {
+    if (!files.haveStoodStill()) {
+      megabytes = megabytesOfProcess();
+    }
+    return calls.sum() + megabytes;
+  }
+
+  private static long megabytesOfProcess() {
     try {
       String counts = Files.readString(Path.of("/proc/self/io"));
       long bytes =
           BYTES.matcher(counts).results().mapToLong(it -> Long.parseLong(it.group(1))).sum();
-      return calls.sum() + (bytes >> 20);
+      return bytes >> 20;
     } catch (IOException soNothingShowsAStall) {
       return System.nanoTime();
     }

@@ -241,7 +241,7 @@ public final class Worker implements AutoCloseable {
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       Guard guard = guardFor(call, caller);
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
-      WatchedTransport activity = new WatchedTransport(transport);
+      WatchedTransport activity = new WatchedTransport(transport, guard.waits);
       Permacode client = Permacode.connect(activity, settings.cluster, options);
       hasWorked = true;
       jobs.put(id, new WorkerJob(client, activity, known, pipeline, guard, caller));

@@ -24,7 +24,8 @@ final class ActivityTest {
   }
 
   private static long riseOverHeartbeats(LongUnaryOperator workAt) {
-    WatchedTransport activity = new WatchedTransport((_, _) -> new CompletableFuture<>());
+    WatchedTransport activity =
+        new WatchedTransport((_, _) -> new CompletableFuture<>(), new FileWaits());
     long before = activity.count();
     for (long beat = 0; beat < HEARTBEATS; beat++) {
       var report =

@@ -10,12 +10,16 @@ import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.pipeline.support.IdleHeap;
+import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.worker.Team.Member;
 import dev.permacode.store.LocalFile;
+import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +77,33 @@ final class HungDiskTest {
         team.awaitNews();
       }
     }
+  }
+
+  /** Opening a pipe that has no writer hangs, as opening a file on a dead disk does. */
+  @Test
+  void aJobThatWaitsForItsRootStandsStillThoughAnotherJobMovesBytes() throws Exception {
+    Path hung = folder.resolve("hung");
+    assertThat(new ProcessBuilder("mkfifo", hung.toString()).start().waitFor()).isZero();
+    Guard guard =
+        new Roots(List.of(new LocalFile(folder)), List.of(), List.of()).guardFor(Limits.NONE, 0);
+    WatchedTransport job = new WatchedTransport((_, _) -> new CompletableFuture<>(), guard.waits);
+    Parallel.Pending<SeekableByteChannel> opening =
+        Parallel.start(guard.locate(hung.toString())::open);
+
+    while (movesWithAnotherJob(job)) {
+      Thread.sleep(10);
+    }
+    assertThat(movesWithAnotherJob(job)).isFalse();
+
+    Files.newOutputStream(hung).close();
+    opening.get().close();
+    assertThat(movesWithAnotherJob(job)).isTrue();
+  }
+
+  private boolean movesWithAnotherJob(WatchedTransport job) throws IOException {
+    long before = job.count();
+    Files.write(folder.resolve("another-jobs"), new byte[2 << 20]);
+    return job.count() != before;
   }
 
   @Test

@@ -1,9 +1,7 @@
 package dev.permacode.pipeline.folders.output;
 
 import static dev.permacode.pipeline.folders.output.OutputRequest.Option.APPEND;
-import static dev.permacode.pipeline.folders.output.OutputRequest.Option.OVERWRITE;
 
-import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.pipeline.dataset.NamedMark;
 import dev.permacode.pipeline.folders.input.Floors;
@@ -63,7 +61,7 @@ final class FolderChange {
   final NameOwners names;
 
   private final OutputRequest request;
-  private final LogWriter writer;
+  private final ManifestRules rules;
   private final Revision revision;
   private final Destinations destinations;
   private final List<Note> notes;
@@ -90,12 +88,12 @@ final class FolderChange {
     this.destinations = destinations;
     this.target = target;
     this.head = head;
-    this.writer = writer;
     startedMicros = ownNotes.startedMicros;
     folder = target.folder();
     revision = request.revision();
     LogEntry.State state = head.state();
     advice = new RevisionAdvice(request, destinations.at("").folder(), folder, head);
+    rules = new ManifestRules(request, destinations, target, state, advice, writer);
     names = new NameOwners(request, destinations, target, state);
     boolean isAtFloor = revision.number() == state.floor();
     boolean isOwner = isAtFloor && state.owner().equals(Optional.of(revision.id()));
@@ -153,9 +151,9 @@ final class FolderChange {
     endedNotes = ownNotes.endedAmong(notes, target.depth(), request.has(APPEND));
     for (Note note : endedNotes) {
       if (request.sumsUp() && !note.command().equals(request.command())) {
-        needOverwrite("%s is kept for %s".formatted(folder, note.describe()));
+        rules.needOverwrite("%s is kept for %s".formatted(folder, note.describe()));
       } else if (note.depth() == 0 && emptiesAnHour(floors)) {
-        needOverwrite(
+        rules.needOverwrite(
             "%s is kept for %s, and this has no file for that folder (if its files have come since, run this again)"
                 .formatted(folder, note.describe()));
       }
@@ -274,14 +272,14 @@ final class FolderChange {
       throw advice.outranked(name.revision());
     } else if (name.revision() < revision.number()) {
       Manifest manifest = folder.read(name);
-      checkMayReplace(manifest);
+      rules.checkMayReplace(manifest);
       replaced.put(name, manifest);
     } else if (!name.idDigest().equals(revision.idDigest())) {
       throw advice.ofAnotherId(folder.read(name).revised().revision().id());
     } else if (name.part().count() != request.part().count()
         || name.part().equals(request.part())) {
       Manifest manifest = folder.read(name);
-      checkOnlyAddsTo(manifest);
+      rules.checkOnlyAddsTo(manifest);
       replaced.put(name, manifest);
       earlier = manifest;
     }
@@ -311,89 +309,6 @@ final class FolderChange {
     }
     mended.add(name.toString());
     replacedFiles.addAll(lost.files());
-  }
-
-  /** A revision is easily given to the wrong folder, or without {@code --append}. */
-  private void checkMayReplace(Manifest other) {
-    if (other.files().isEmpty()) {
-      return;
-    }
-    String id = other.revised().revision().id();
-    Job job = other.job();
-    String loss =
-        "This would remove %s from %s, which %s wrote"
-            .formatted(describe(other.files().keySet()), folder, job);
-    if ((request.sumsUp() || Job.sumsUp(job.command())) && !job.worksLike(destinations.job())) {
-      needOverwrite(loss + (job.command().equals(request.command()) ? " with other options" : ""));
-    } else if (!job.command().equals(request.command())
-        || (!request.sumsUp()
-            && !job.dictionaryIdentity().equals(destinations.job().dictionaryIdentity()))) {
-      needOverwrite(loss);
-    } else if (job.makesBitmaps()
-        && !job.id().equals(destinations.job().id())
-        && !target.files().isEmpty()
-        && target.files().keySet().stream()
-            .filter(name -> BitmapFormat.of(name) != null)
-            .noneMatch(name -> other.files().containsKey(name))) {
-      // They may be meant as an addition. A table's names don't tell its groups.
-      needOverwrite(loss + " from other PATHs");
-    } else if (!id.equals(revision.id()) && !head.state().owner().equals(Optional.of(id))) {
-      needOverwrite(
-          loss + (request.sumsUp() ? "" : ". To restate only one id's files, give --append"));
-    } else if (!target.below().isEmpty() && !target.isWrittenTo()) {
-      needOverwrite(loss + ", and has no file for that folder");
-    }
-  }
-
-  private void needOverwrite(String loss) {
-    if (!request.has(OVERWRITE)) {
-      throw Refusal.of(loss + ". Choose another --out, or if that is meant, add --overwrite.");
-    }
-  }
-
-  private void checkOnlyAddsTo(Manifest own) throws IOException {
-    if (request.sumsUp()) {
-      throw advice.outranked(revision.number());
-    } else if (own.job().command().equals(Forgetting.COMMAND)) {
-      return;
-    } else if (own.job().parts() != request.part().count()) {
-      throw advice.needsRevision(
-          "%s holds %s, with another number of parts".formatted(folder, own.job()));
-    } else if (!own.job().worksLike(destinations.job())) {
-      throw advice.needsRevision(
-          "%s holds %s, which had another command, dictionary or options"
-              .formatted(folder, own.job()));
-    }
-    writer.forEach(own.files().keySet(), name -> checkHasInputOf(own, name));
-  }
-
-  private void checkHasInputOf(Manifest own, String name) throws IOException {
-    Manifest.Input then = own.inputOf(name).orElse(null);
-    Manifest.Input now = destinations.inputOf(target, name);
-    if (then == null
-        || now == null
-        || then.whole() != now.whole()
-        || !then.fingerprint().equals(now.fingerprint())) {
-      // Before revisions, the fingerprints of decode and mark included their PATHs.
-      boolean isComparable =
-          then != null && (own.job().options().isPresent() || own.job().encodes());
-      throw advice.needsRevision(
-          "%s is from an earlier run, %s"
-              .formatted(
-                  folder.location().resolve(name),
-                  isComparable
-                      ? "and this one lacks its input, byte for byte, or reads it otherwise"
-                          + versionOf(own)
-                      : "which kept no record of its input that this one can compare"));
-    }
-  }
-
-  /** Misses depend on it. */
-  private static String versionOf(Manifest own) {
-    NamedMark origin = own.origin();
-    return origin == null || own.job().isLoad() || !own.job().encodes()
-        ? ""
-        : " (with --missing null, a retry needs --version %d)".formatted(origin.mark().version());
   }
 
   /** Those of the run's names that files have. It asks afresh, and refuses another's. */
@@ -435,7 +350,7 @@ final class FolderChange {
   private void findStrangers() throws IOException {
     deletedStrangers.addAll(names.strangersBeside(replacedFiles));
     if (!deletedStrangers.isEmpty()) {
-      needOverwrite(
+      rules.needOverwrite(
           "This would remove %s from %s, which no manifest lists"
               .formatted(describe(deletedStrangers), folder));
     }

@@ -81,7 +81,8 @@ public record Unfinished(
       if (last.serial() != Note.FAILED
           && last.revision() >= Math.max(floor, revisions.getOrDefault(last.idDigest(), 0L))
           && !isReplay(last, last.depth() == 0 ? ofRun : folder.above(last.depth()).notes())
-          && !folder.above(last.depth()).hasFinished(last.run())) {
+          && !folder.above(last.depth()).hasFinished(last.run())
+          && !folder.areEnded(ofRun)) {
         runs.add(
             new Unfinished(
                 folder,

@@ -36,6 +36,7 @@ public record OutputFolder(Location location) {
   private static final String DRAFTS = "drafts";
   private static final String RETIRED = "gone";
   private static final String FINISHED = "done";
+  private static final String ENDED = "ended";
   private static final Pattern ENTRY = Pattern.compile("_[0-9]{1,18}");
   private static final Pattern DRAFT = Pattern.compile("_([0-9a-f]{16})_[0-9]+");
   private static final Pattern BIN = Pattern.compile("_bin_([0-9]{1,18})_[0-9a-f]{16}");
@@ -96,7 +97,7 @@ public record OutputFolder(Location location) {
   /** Makes it, and the folders above it. Whoever may write to it may then write to its records. */
   public void make(Audience audience) throws IOException {
     location.resolve(RECORDS).makeLikeParent(audience);
-    for (String name : List.of(LOG, NOTES, DRAFTS, RETIRED, FINISHED)) {
+    for (String name : List.of(LOG, NOTES, DRAFTS, RETIRED, FINISHED, ENDED)) {
       area(name).makeLikeParent(audience);
     }
   }
@@ -286,7 +287,10 @@ public record OutputFolder(Location location) {
     }
   }
 
-  /** Records that a run with this folder as its DIR has published everything. */
+  /**
+   * Records that a run with this folder as its DIR has published everything, or has stopped and is
+   * not to be waited for.
+   */
   public void recordFinished(String run) throws IOException {
     var _ = area(FINISHED).resolve("_" + run).create(Audience.EVERYONE, new byte[0]);
   }
@@ -294,6 +298,23 @@ public record OutputFolder(Location location) {
   /** The notes of such a run never count. A request that was sent twice may bring them back. */
   public boolean hasFinished(String run) throws IOException {
     return area(FINISHED).resolve("_" + run).status() != null;
+  }
+
+  /**
+   * Records that a note of this folder is as good as deleted, even if a late write brings it back.
+   */
+  public void recordEnded(Note note) throws IOException {
+    var _ = area(ENDED).resolve(note.name()).create(Audience.EVERYONE, new byte[0]);
+  }
+
+  /** A run that has been ended and lives on writes notes of new names, so it counts again. */
+  public boolean areEnded(List<Note> notes) throws IOException {
+    for (Note note : notes) {
+      if (area(ENDED).resolve(note.name()).status() == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The folder whose note that file is. */

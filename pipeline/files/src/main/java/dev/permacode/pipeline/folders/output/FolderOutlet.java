@@ -213,7 +213,17 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   /** For a run that may not write here, so that no reader is to wait for it. */
   public void withdraw() throws IOException {
-    despiteInterrupt(notes::withdraw, writer);
+    despiteInterrupt(this::leave, notes);
+  }
+
+  private void leave(Notes left) throws IOException {
+    // A folder that no other run has used may have been named by mistake, and is left as it was.
+    if (!left.areWithdrawn()
+        && (top.head().number() > 0
+            || top.notes().stream().anyMatch(note -> !note.run().equals(writer.run)))) {
+      top.recordFinished(writer.run);
+    }
+    var _ = left.withdraw(writer);
   }
 
   <R> R refusing(Refusable<R> step) {
@@ -277,7 +287,7 @@ public final class FolderOutlet implements Outlet, Closeable {
     if (!left.areWithdrawn()) {
       left.markFailed();
       if (entries.get() == 0 && (request.forgets() || isReplay)) {
-        var _ = left.withdraw(writer);
+        leave(left);
       }
     }
   }

@@ -459,6 +459,7 @@ final class FolderOutput implements Output {
         change.endedNotes.stream()
             .sorted(Comparator.comparing(note -> note.serial() == Note.REPLAY))
             .toList()) {
+      change.folder.recordEnded(ended);
       change.folder.fileOf(ended).delete();
     }
   }

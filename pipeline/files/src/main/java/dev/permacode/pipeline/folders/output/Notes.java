@@ -32,6 +32,10 @@ final class Notes {
   private final OutputFolder top;
   private final Note first;
   private final Queue<Placed> written = new ConcurrentLinkedQueue<>();
+
+  /** Those that the store has not acknowledged, and that may yet land. The run acts on none. */
+  private final Set<Placed> unconfirmed = ConcurrentHashMap.newKeySet();
+
   private final AtomicInteger serials = new AtomicInteger(Note.FIRST);
 
   private final int parts;
@@ -110,8 +114,14 @@ final class Notes {
   }
 
   private void writeWork(Note note, Note.Work work, Audience audience) throws IOException {
-    written.add(new Placed(top, note));
-    top.write(note, work, audience);
+    place(new Placed(top, note), _ -> top.write(note, work, audience));
+  }
+
+  private void place(Placed note, LogWriter.Step<Placed> write) throws IOException {
+    written.add(note);
+    unconfirmed.add(note);
+    write.run(note);
+    unconfirmed.remove(note);
   }
 
   /**
@@ -129,6 +139,9 @@ final class Notes {
     top.write(gap);
     top.write(gap.at(0, Note.FAILED));
     written.remove(new Placed(top, gap));
+    for (Placed each : written) {
+      each.folder.recordEnded(each.note);
+    }
     var _ = withdraw(writer);
     writer.flush(top, OutputFolder::flushNotes);
     return top.fileOf(gap);
@@ -136,8 +149,7 @@ final class Notes {
 
   private void write(OutputFolder folder, Note note, Audience audience) throws IOException {
     folder.make(audience);
-    written.add(new Placed(folder, note));
-    folder.write(note);
+    place(new Placed(folder, note), _ -> folder.write(note));
   }
 
   Optional<Note.Work> workOf(Note inTop) throws IOException {
@@ -225,6 +237,10 @@ final class Notes {
       Note failed = first.at(note.getValue().depth(), Note.FAILED);
       written.add(new Placed(note.getKey(), failed));
       note.getKey().write(failed);
+    }
+    // A retry can't end a note that it doesn't see.
+    for (Placed late : unconfirmed) {
+      late.folder.recordEnded(late.note);
     }
   }
 }

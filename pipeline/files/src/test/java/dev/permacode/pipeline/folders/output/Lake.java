@@ -98,7 +98,12 @@ final class Lake {
   }
 
   private void saw(String method, Location target) throws IOException {
-    boolean deletesANote = method.equals("delete") && Note.parse(target.name()) != null;
+    boolean endsANote = method.equals("create") && target.toString().contains("/_permacode/ended/");
+    if (endsANote && CURRENT.get() != null && hasSent(CURRENT.get(), Note.parse(target.name()))) {
+      return;
+    }
+    boolean deletesANote =
+        endsANote || (method.equals("delete") && Note.parse(target.name()) != null);
     boolean finishes = method.equals("create") && target.toString().contains("/_permacode/done/");
     if ((deletesANote || finishes) && CURRENT.get() != null) {
       CURRENT.get().isLeaving = true;
@@ -122,6 +127,11 @@ final class Lake {
     } else if (method.matches("delete|publish") && isData(target.name())) {
       assertThatCode(afterChange::run).doesNotThrowAnyException();
     }
+  }
+
+  private boolean hasSent(Run run, Note like) {
+    return sentNotes.getOrDefault(run, Map.of()).keySet().stream()
+        .anyMatch(note -> Note.parse(note.name()).run().equals(like.run()));
   }
 
   /** Brings back some of the notes of a run that has ended. */

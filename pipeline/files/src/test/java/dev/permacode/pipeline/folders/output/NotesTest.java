@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.dataset.Inputs;
+import dev.permacode.pipeline.folders.manifest.Note;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,51 @@ final class NotesTest extends OneLake {
     assertUnreadable("out/us", "failed");
     load("eu/a us/b us/c");
     assertHolds("eu/a us/b us/c");
+  }
+
+  @Test
+  void theLateNotesOfARunThatWasMadeGoodStopNoReader() {
+    atEveryStep(
+        requests -> {
+          lake.outageRate = 1;
+          Lake.Run failing = lake.start(LoadLine.of("a eu/b"), 0);
+          boolean lives = failing.actor.step(requests);
+          failing.actor.kill();
+          lake.outageRate = 0;
+          load("a eu/b");
+          lake.repeatNotesOf(failing);
+          assertHolds("a eu/b");
+          return lives;
+        });
+  }
+
+  @Test
+  void norDoesOneWhoseWriteTimedOutAndLandsAfterTheRetry() throws IOException {
+    List<Location> late = new ArrayList<>();
+    lake.actors.fault =
+        (method, target, _) -> {
+          Note note = Note.parse(target.name());
+          if (late.isEmpty() && method.equals("create") && note != null && note.serial() == 1) {
+            late.add(target);
+            throw new IOException("It timed out.");
+          }
+        };
+    assertThat(lake.alone(LoadLine.of("a b"))).contains("timed out");
+    assertUnreadable("out", "failed");
+    load("a b");
+    assertThat(late.getFirst().create(Audience.EVERYONE, new byte[0])).isTrue();
+    assertHolds("a b");
+  }
+
+  @Test
+  void aRunThatWasEndedAndLivesOnIsWaitedForAgain() throws IOException {
+    Lake.Run slow = stallAfter("a b c", "create .*/open/.*");
+    load("a b");
+    stallAfter(slow.actor, "create .*/open/.*");
+    lake.repeatNotesOf(slow);
+    assertUnreadable("out", "has not finished");
+    assertThat(finish(slow)).isEmpty();
+    assertHolds("a b c");
   }
 
   @ParameterizedTest

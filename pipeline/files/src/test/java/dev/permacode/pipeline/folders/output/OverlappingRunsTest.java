@@ -337,14 +337,16 @@ final class OverlappingRunsTest {
     assertThat(lake.records("open")).as(mends).isEmpty();
     assertThat(lake.records("drafts")).as(mends).isEmpty();
     for (Lake.Run run : lake.runs) {
-      if (run.succeeded()
+      if ((run.succeeded() || !promises.hasForgotten)
           && (run.line.revision() == last.revision() || bitmaps)
           && promises.deleted.isEmpty()) {
         lake.repeatNotesOf(run);
       }
     }
     assertThat(promises.read("out"))
-        .as("MENDS: the late notes of finished runs stop no reader: %s", promises.lastRefusal)
+        .as(
+            "MENDS: the late notes of finished, failed and killed runs stop no reader: %s",
+            promises.lastRefusal)
         .isNotNull();
     reads += promises.reads;
     refusals += promises.refusals;

@@ -26,7 +26,9 @@ public final class VendingCatalog {
   private static final String POLICY =
       """
       {"Version": "2012-10-17", "Statement": [
-        {"Effect": "Allow", "Action": ["s3:*"], "Resource": ["arn:aws:s3:::%s/*"]}]}
+        {"Effect": "Allow", "Action": ["s3:*"], "Resource": ["arn:aws:s3:::lake/%1$s/*"]},
+        {"Effect": "Allow", "Action": ["s3:ListBucket"], "Resource": ["arn:aws:s3:::lake"],
+         "Condition": {"StringLike": {"s3:prefix": ["%1$s/*"]}}}]}
       """;
 
   public static void main(String[] arguments) throws Exception {
@@ -77,7 +79,7 @@ public final class VendingCatalog {
                     role.roleArn("arn:aws:iam::000000000000:role/table")
                         .roleSessionName("table")
                         .durationSeconds(3600)
-                        .policy(POLICY.formatted(folder.substring("s3://".length()))))
+                        .policy(POLICY.formatted(folder.substring("s3://lake/".length()))))
             .credentials();
     Map<String, String> settings =
         Map.of(

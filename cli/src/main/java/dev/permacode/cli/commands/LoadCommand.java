@@ -209,6 +209,10 @@ final class LoadCommand extends CodingCommand {
         totalsByColumn(
             steps.stream().map(LoadTask.Result::columns).toList(), LoadTask.Counts::plus);
     String subject = dryRun ? "Nothing is committed. The first load would be" : "Loaded as";
+    Map<String, Double> phases = new LinkedHashMap<>();
+    for (LoadTask.Result step : steps) {
+      step.phases().forEach((phase, time) -> phases.merge(phase, Times.seconds(time), Double::sum));
+    }
     return new TableCommands.Counts(
         columns,
         columns.stream()
@@ -220,7 +224,8 @@ final class LoadCommand extends CodingCommand {
                         + wordsOf(it)
                         + "."
                         + noteOnInvalid(it.invalid(), null))
-            .toList());
+            .toList(),
+        phases);
   }
 
   private static String wordsOf(LoadTask.Counts counts) {

@@ -44,6 +44,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -64,7 +65,11 @@ final class TableCommands {
   private static final int STEP_BYTES_FOR_A_BYTE_OF_HEAP = 16;
 
   /** What one round did: its counts for JSON, and its lines for people. */
-  record Counts(Object json, List<String> lines) {}
+  record Counts(Object json, List<String> lines, Map<String, Double> phases) {
+    Counts(Object json, List<String> lines) {
+      this(json, lines, Map.of());
+    }
+  }
 
   /** Sums up the results of a round's tasks. */
   @FunctionalInterface
@@ -82,6 +87,7 @@ final class TableCommands {
       @JsonUnwrapped TableRun.Report table,
       Object counts,
       double seconds,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Double> phases,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dryRun) {}
 
   private record Round(TableRun.Report table, Counts counts) {}
@@ -273,7 +279,7 @@ final class TableCommands {
                     table.filesRemoved(),
                     seconds);
     printer.print(
-        new Report(table, round.counts.json, seconds, dryRun),
+        new Report(table, round.counts.json, seconds, round.counts.phases, dryRun),
         Stream.concat(round.counts.lines.stream(), Stream.of(outcome))
             .collect(Collectors.joining("\n")));
     if (table.filesOfOthers() > 0) {

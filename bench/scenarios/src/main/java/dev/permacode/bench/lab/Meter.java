@@ -86,7 +86,8 @@ public final class Meter {
       double settling = awaitIdleNodes();
       Figures figures =
           figures(wall, writerCoreSeconds() - writerBefore, sample() - nodesBefore, settling);
-      return new Measured<>(result, figures.with("others_core_s", Math.max(0, others)).with("kernel_core_s", kernel));
+      return new Measured<>(
+          result, figures.with("others_core_s", Math.max(0, others)).with("kernel_core_s", kernel));
     } finally {
       finished = true;
     }

@@ -101,9 +101,8 @@ public final class Tables extends Scenario {
     int hour = lake.append(Lake.EVENTS, input);
     Measured<JsonNode> load = lab.measure(() -> lake.load(lab.cluster()));
     lake.takeOutputOf(hour, input);
-    JsonNode counts = load.result().required("counts").required(0);
-    lab.check(input, Lake.CODE_COLUMN, counts);
-    return load.figures().with(Lab.phasesOf(counts));
+    lab.check(input, Lake.CODE_COLUMN, load.result().required("counts").required(0));
+    return load.figures().with(Lab.phasesOf(load.result()));
   }
 
   private static Figures intoFolder(Lab lab, Input input) throws IOException {

@@ -265,10 +265,21 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   @Override
   public List<Commit> units(Bound within) {
+    return unitsOf(source.files(MAIN_BRANCH), within);
+  }
+
+  /** Added files have later sequence numbers than all others, so they change no earlier unit. */
+  @Override
+  public Optional<List<Commit>> unitsAddedSince(Map<String, String> earlier) {
+    return SourceSnapshot.filesAddedSince(earlier, source, keySuffix())
+        .map(files -> unitsOf(files, bound()));
+  }
+
+  private List<Commit> unitsOf(List<FileScanTask> files, Bound within) {
     PartitionSpec spec = shape().spec();
     String suffix = keySuffix();
     Map<List<Object>, Commit> units = new LinkedHashMap<>();
-    for (FileScanTask file : source.files(MAIN_BRANCH)) {
+    for (FileScanTask file : files) {
       if (isWithin(file, within)) {
         Optional<Instant> start = period == null ? Optional.empty() : period.startOf(file);
         units

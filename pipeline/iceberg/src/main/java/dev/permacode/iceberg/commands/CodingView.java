@@ -35,6 +35,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
@@ -153,8 +154,8 @@ final class CodingView extends FileForFileView {
   }
 
   @Override
-  public List<SourceFile> units(Bound within) {
-    List<SourceFile> units = super.units(within);
+  protected List<SourceFile> unitsOf(List<FileScanTask> files, Bound within) {
+    List<SourceFile> units = super.unitsOf(files, within);
     if (decodes()) {
       CodedSource.check(
           source, units.stream().map(SourceFile::task).toList(), job.run.assumeSame());

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileScanTask;
@@ -201,11 +202,21 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
   }
 
   @Override
-  public List<SourceFile> units(Bound bound) {
+  public final List<SourceFile> units(Bound bound) {
+    return unitsOf(source.files(MAIN_BRANCH), bound);
+  }
+
+  @Override
+  public final Optional<List<SourceFile>> unitsAddedSince(Map<String, String> earlier) {
+    return SourceSnapshot.filesAddedSince(earlier, source, keySuffix())
+        .map(files -> unitsOf(files, bound()));
+  }
+
+  protected List<SourceFile> unitsOf(List<FileScanTask> all, Bound bound) {
     Schema schema = schema();
     String suffix = keySuffix();
     Map<Integer, PartitionSpec> specs = new HashMap<>();
-    List<FileScanTask> files = source.files(MAIN_BRANCH).stream().filter(bound.selector()).toList();
+    List<FileScanTask> files = all.stream().filter(bound.selector()).toList();
     // Format version 1 has no sequence numbers, to tell a path that was added again.
     Predicate<FileScanTask> isUnnumbered = task -> task.file().dataSequenceNumber() == 0;
     Map<String, Long> addedBy =

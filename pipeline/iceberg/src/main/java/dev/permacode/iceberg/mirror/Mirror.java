@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Refuse another recipe and, without leave to rebuild, others' changes and lost history.
  *   <li>Stop if {@code main} says that it was made from this very view.
  *   <li>Compare the view's units with the files of the staging branch, if that forked from today's
- *       {@code main}, or else with those of {@code main}.
+ *       {@code main}, or else with those of {@code main}. If the source has only gained files since
+ *       {@code main} was made from it, those are the whole difference.
  *   <li>If a branch is needed or the target's shape must change, commit that alone.
  *   <li>Make the missing units, up to a budget.
  *   <li>Unless a branch has moved meanwhile, remove the stale files and add the new in one commit.
@@ -238,9 +239,13 @@ public final class Mirror<U extends View.Unit> {
 
   private Outcome advance(MirroredTable target, View<U> view, Bound bound, boolean resumes) {
     PinnedTable table = target.table();
-    List<FileScanTask> files = table.files(resumes ? STAGING : MAIN_BRANCH);
+    // With no branch, and units only added, all of the target's files stay and none need be listed.
+    Optional<List<U>> added = target.summaryIfCurrent(view).flatMap(view::unitsAddedSince);
+    List<FileScanTask> files =
+        added.isPresent() ? List.of() : table.files(resumes ? STAGING : MAIN_BRANCH);
     FileDifference<U> difference =
-        FileDifference.between(view.units(bound), files, bound, currentStamps(view));
+        FileDifference.between(
+            added.orElseGet(() -> view.units(bound)), files, bound, currentStamps(view));
     checkNoneIsLost(difference.outside(), target, view);
     checkUndoesAll(difference.outside(), target, view, bound);
     TableMetadata shaped = view.shape().applyTo(table.metadata(), difference.missing());

@@ -188,13 +188,18 @@ public record MirroredTable(PinnedTable table) {
 
   /** Whether, given the right files, publishing this view would tell readers nothing new. */
   boolean describes(View<?> view) {
-    Snapshot main = table.head(MAIN_BRANCH);
-    return main != null
-        && isPublished(main)
-        && table.head(STAGING) == null
-        && main.summary().entrySet().containsAll(summaryOf(view).entrySet())
-        && !view.mark().hasLost(TableMark.parse(Objects.requireNonNull(main.summary().get(MARK))))
-        && mark().filter(mark -> !view.mark().hasLost(mark)).isPresent();
+    return publishedIn(view.mark())
+        .filter(main -> main.summary().entrySet().containsAll(summaryOf(view).entrySet()))
+        .isPresent();
+  }
+
+  /** The head of {@code main}, if it is a run's last word and none of its codes is lost. */
+  private Optional<Snapshot> publishedIn(TableMark now) {
+    return Optional.ofNullable(table.head(MAIN_BRANCH))
+        .filter(main -> isPublished(main) && table.head(STAGING) == null)
+        .filter(
+            main -> !now.hasLost(TableMark.parse(Objects.requireNonNull(main.summary().get(MARK)))))
+        .filter(_ -> mark().filter(mark -> !now.hasLost(mark)).isPresent());
   }
 
   private static Map<String, String> summaryOf(View<?> view) {
@@ -207,13 +212,21 @@ public record MirroredTable(PinnedTable table) {
 
   /** Whether {@code main} is known to have the view's files, without a look at any manifest. */
   boolean surelyMatches(View<?> view) {
-    Snapshot main = table.head(MAIN_BRANCH);
-    if (main == null || !describes(view)) {
-      return false;
-    }
-    return boundOf(main).holds(view.bound())
-        && "false".equals(main.summary().get(HAS_MISSES))
+    return describes(view)
+        && summaryIfCurrent(view).isPresent()
         && view.shape().applyTo(table.metadata(), List.of()).changes().isEmpty();
+  }
+
+  /**
+   * The summary of {@code main}, if within the view's bound that has just the units of the view
+   * which it names, each as it would be made today.
+   */
+  Optional<Map<String, String>> summaryIfCurrent(View<?> view) {
+    return publishedIn(view.mark())
+        .filter(main -> boundOf(main).holds(view.bound()))
+        .map(Snapshot::summary)
+        .filter(summary -> "false".equals(summary.get(HAS_MISSES)))
+        .filter(summary -> Objects.equals(summary.get(ERASURES), summaryOf(view).get(ERASURES)));
   }
 
   /** Whether a step that was planned on the other holds on this. An expiry needn't cost a step. */

@@ -6,8 +6,10 @@ import dev.permacode.iceberg.catalog.PinnedTable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
 
 /**
@@ -41,8 +43,24 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
     MirroredTable ours = new MirroredTable(source);
     SourceSnapshot first = ours.source().filter(_ -> !ours.wasChangedByOthers()).orElse(own);
     Map<String, String> summary = new HashMap<>(first.asEntries());
-    summary.put(READ, (own.snapshot + " " + keySuffix).strip());
+    summary.put(READ, read(own.snapshot, keySuffix));
     return summary;
+  }
+
+  /**
+   * The files that the source has gained since such a summary was made, if nothing else that keys
+   * name has changed.
+   */
+  public static Optional<List<FileScanTask>> filesAddedSince(
+      Map<String, String> summary, PinnedTable source, String keySuffix) {
+    String id = summary.getOrDefault(READ, "none").split(" ", 2)[0];
+    return id.matches("-?\\d+") && read(id, keySuffix).equals(summary.get(READ))
+        ? AddedFiles.since(source, Long.parseLong(id))
+        : Optional.empty();
+  }
+
+  private static String read(String snapshot, String keySuffix) {
+    return (snapshot + " " + keySuffix).strip();
   }
 
   Map<String, String> asEntries() {

@@ -3,6 +3,7 @@ package dev.permacode.iceberg.mirror;
 import dev.permacode.client.tables.TableMark;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -48,6 +49,16 @@ public interface View<U extends View.Unit> {
 
   /** The units within a bound, which may be wider than the user's. */
   List<U> units(Bound bound);
+
+  /**
+   * The units within the user's bound that this view has besides those of an earlier one, if it
+   * still has all of those and can tell so without listing them.
+   *
+   * @param earlier holds that view's {@link #summary}
+   */
+  default Optional<List<U>> unitsAddedSince(Map<String, String> earlier) {
+    return Optional.empty();
+  }
 
   /** Writes at least one file for each order, even if it has no rows. */
   Made make(List<UnitOrder<U>> orders);

@@ -181,10 +181,31 @@ class MirrorPlantsTest {
           new Bug(
               "an unchanged source hides misses",
               "MirroredTable",
-              "\"false\".equals(main.summary().get(HAS_MISSES))",
+              "\"false\".equals(summary.get(HAS_MISSES))",
               "true",
               "a value that has a code",
-              43));
+              43),
+          new Bug(
+              "files that have gone pass for additions",
+              "AddedFiles",
+              "count == 0",
+              "count <= 0",
+              "rows",
+              0),
+          new Bug(
+              "new deletes pass for additions",
+              "AddedFiles",
+              "pathsOf(now.deleteManifests(io))",
+              "pathsOf(then.deleteManifests(io))",
+              "rows",
+              0),
+          new Bug(
+              "additions hide an erasure",
+              "MirroredTable",
+              "Objects.equals(summary.get(ERASURES), summaryOf(view).get(ERASURES))",
+              "true",
+              "an erased value",
+              110));
 
   @ParameterizedTest
   @FieldSource("BUGS")

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -106,8 +107,8 @@ enum ModelCommand {
     }
 
     @Override
-    public List<SourceFile> units(Bound within) {
-      return super.units(within).stream()
+    protected List<SourceFile> unitsOf(List<FileScanTask> files, Bound within) {
+      return super.unitsOf(files, within).stream()
           .sorted(Comparator.comparing(SourceFile::task, lake.tables.oldestFirst()))
           .toList();
     }
@@ -183,7 +184,7 @@ enum ModelCommand {
 
     @Override
     public Map<String, String> summary() {
-      return Map.of("source", String.valueOf(source.metadata().ref("main")));
+      return SourceSnapshot.summaryFor(source, "");
     }
 
     @Override
@@ -198,11 +199,17 @@ enum ModelCommand {
 
     @Override
     public List<Group> units(Bound within) {
+      return unitsOf(source.files("main"), within);
+    }
+
+    @Override
+    public Optional<List<Group>> unitsAddedSince(Map<String, String> earlier) {
+      return SourceSnapshot.filesAddedSince(earlier, source, "").map(all -> unitsOf(all, bound));
+    }
+
+    private List<Group> unitsOf(List<FileScanTask> all, Bound within) {
       List<FileScanTask> tasks =
-          source.files("main").stream()
-              .filter(within.selector())
-              .sorted(lake.tables.oldestFirst())
-              .toList();
+          all.stream().filter(within.selector()).sorted(lake.tables.oldestFirst()).toList();
       new MirroredTable(source).markOf(tasks);
       Map<String, Group> groups = new LinkedHashMap<>();
       for (FileScanTask task : tasks) {

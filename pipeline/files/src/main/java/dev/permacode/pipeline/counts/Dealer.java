@@ -15,8 +15,11 @@ final class Dealer {
 
   private final List<GroupPartition> partitions;
   private final Spool spool;
-  private final int[] groups = new int[ROWS];
-  private final long[] codes = new long[ROWS];
+
+  /** These two grow, since a table's small partitions each have a dealer of their own. */
+  private int[] groups = new int[0];
+
+  private long[] codes = new long[0];
   private int rows;
 
   /** For each group: how many rows it has here or, while dealing, where its next code goes. */
@@ -31,6 +34,11 @@ final class Dealer {
   int add(int[] moreGroups, long[] moreCodes) {
     if (rows + moreCodes.length > ROWS) {
       deal();
+    }
+    if (rows + moreCodes.length > codes.length) {
+      int room = rows == 0 ? moreCodes.length : ROWS;
+      groups = Arrays.copyOf(groups, room);
+      codes = Arrays.copyOf(codes, room);
     }
     int held = rows;
     for (int row = 0; row < moreCodes.length; row++) {

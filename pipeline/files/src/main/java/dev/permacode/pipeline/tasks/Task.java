@@ -20,6 +20,11 @@ public interface Task<R> {
       Coder.Maker coders) {
     private static final int SHARE_FOR_INVALID_ROWS = 64;
 
+    /** For one of so many tasks that run side by side in this one's place. It shows no progress. */
+    public Means sharedBy(int tasks) {
+      return new Means(memoryBytes / tasks, cores, spillFolder, StepListener.NONE, coders);
+    }
+
     /** Where they wait to be listed. */
     public Spool spoolForInvalidRows() {
       return spoolOf(memoryBytes / SHARE_FOR_INVALID_ROWS);

@@ -24,20 +24,27 @@ import dev.permacode.iceberg.rows.TableRead;
 import dev.permacode.iceberg.rows.UnitOutlet;
 import dev.permacode.iceberg.rows.WrittenFile;
 import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.BitmapTask;
+import dev.permacode.pipeline.tasks.Task;
 import dev.permacode.pipeline.worker.WorkersBitmaps;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionKey;
@@ -53,6 +60,10 @@ import org.jspecify.annotations.Nullable;
  * one commit, so a new hour adds files, and a count takes the union of a group's rows.
  */
 public final class BitmapView implements View<BitmapView.Commit> {
+  private static final long SMALL_ROWS = 1 << 20;
+  private static final long BYTES_FOR_A_SMALL_UNIT = 128 << 20;
+  private static final int MOST_UNITS_AT_ONCE = 16;
+
   /**
    * What the user has asked for.
    *
@@ -81,6 +92,10 @@ public final class BitmapView implements View<BitmapView.Commit> {
     public long bytes() {
       return files.stream().mapToLong(it -> it.file().fileSizeInBytes()).sum();
     }
+
+    long rows() {
+      return files.stream().mapToLong(it -> it.file().recordCount()).sum();
+    }
   }
 
   private final TableRun run;
@@ -98,7 +113,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
   private final Schema schema;
 
   public static Outcome run(TableRun run, Request request) {
-    List<BitmapTask.Result> results = new ArrayList<>();
+    List<BitmapTask.Result> results = Collections.synchronizedList(new ArrayList<>());
     Optional<Instant> start = new BitmapView(run, request, Optional.empty(), results).startOfRun();
     TableRun.Report report = run.mirror(() -> new BitmapView(run, request, start, results));
     return new Outcome(
@@ -312,38 +327,73 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   @Override
   public Made make(List<UnitOrder<Commit>> orders) {
-    List<DataFile> files = new ArrayList<>();
-    for (UnitOrder<Commit> order : orders) {
-      UnitOutlet outlet =
-          new UnitOutlet(
-              order.target(),
-              fields,
-              (plan, file, _) -> order.location(file, plan.size(), mark().stamp()));
-      results.add(TableRun.unchecked(() -> sumUp(order.unit(), outlet)));
-      PartitionKey partition = new PartitionKey(order.spec(), schema);
-      order
-          .unit()
-          .start
-          .map(this::boundAt)
-          .ifPresent(
-              start ->
-                  partition.set(
-                      0,
-                      TimePartition.isDate(schema.findType(start.fieldId()))
-                          ? (Object) Math.toIntExact(start.least())
-                          : (Object) start.least()));
-      outlet
-          .written()
-          .forEach(
-              file ->
-                  files.add(
-                      file.describe(
-                          order.spec(), partition, fields, WrittenFile.NOTHING_COPIED, schema)));
-    }
-    return new Made(files, mark());
+    Map<Boolean, List<UnitOrder<Commit>>> isSmall =
+        orders.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    it -> run.workers() == null && it.unit().rows() < SMALL_ROWS));
+    Task<List<DataFile>> all =
+        means -> {
+          List<DataFile> files =
+              new ArrayList<>(makeSideBySide(isSmall.getOrDefault(true, List.of()), means));
+          for (UnitOrder<Commit> order : isSmall.getOrDefault(false, List.of())) {
+            files.addAll(make(order, means));
+          }
+          return files;
+        };
+    return new Made(TableRun.unchecked(() -> run.pipeline().run(all, run.progress())), mark());
   }
 
-  private BitmapTask.Result sumUp(Commit unit, UnitOutlet outlet)
+  /** A small unit keeps one core busy at most, and mostly waits for the store. */
+  private List<DataFile> makeSideBySide(List<UnitOrder<Commit>> orders, Task.Means means)
+      throws IOException, InterruptedException {
+    int most = Math.clamp(means.memoryBytes() / BYTES_FOR_A_SMALL_UNIT, 1, MOST_UNITS_AT_ONCE);
+    int atOnce = Math.min(most, orders.size());
+    Queue<UnitOrder<Commit>> left = new ConcurrentLinkedQueue<>(orders);
+    LongAdder done = new LongAdder();
+    means.progress().show("Summing up", done::sum, orders.size());
+    List<List<DataFile>> shares =
+        Parallel.map(
+            Collections.nCopies(atOnce, left),
+            atOnce,
+            _ -> {
+              List<DataFile> files = new ArrayList<>();
+              for (UnitOrder<Commit> order; (order = left.poll()) != null; done.increment()) {
+                files.addAll(make(order, means.sharedBy(atOnce)));
+              }
+              return files;
+            });
+    return shares.stream().flatMap(List::stream).toList();
+  }
+
+  private List<DataFile> make(UnitOrder<Commit> order, Task.Means means)
+      throws IOException, InterruptedException {
+    UnitOutlet outlet =
+        new UnitOutlet(
+            order.target(),
+            fields,
+            (plan, file, _) -> order.location(file, plan.size(), mark().stamp()));
+    results.add(sumUp(order.unit(), outlet, means));
+    PartitionKey partition = new PartitionKey(order.spec(), schema);
+    order
+        .unit()
+        .start
+        .map(this::boundAt)
+        .ifPresent(
+            start ->
+                partition.set(
+                    0,
+                    TimePartition.isDate(schema.findType(start.fieldId()))
+                        ? (Object) Math.toIntExact(start.least())
+                        : (Object) start.least()));
+    return outlet.written().stream()
+        .map(
+            file ->
+                file.describe(order.spec(), partition, fields, WrittenFile.NOTHING_COPIED, schema))
+        .toList();
+  }
+
+  private BitmapTask.Result sumUp(Commit unit, UnitOutlet outlet, Task.Means means)
       throws IOException, InterruptedException {
     try (TableInputs inputs = TableInputs.of(read, unit.files, run.spillFolder())) {
       BitmapTask task =
@@ -358,7 +408,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
               run.workers() != null && inputs.isPlain()
                   ? new WorkersBitmaps(run.workers(), inputs)
                   : null);
-      return inputs.reading(() -> run.pipeline().run(task, run.progress()));
+      return inputs.reading(() -> task.run(means));
     }
   }
 }

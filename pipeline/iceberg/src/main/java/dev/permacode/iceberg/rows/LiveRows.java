@@ -17,6 +17,7 @@ import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.data.DeleteLoader;
 import org.apache.iceberg.data.GenericDeleteFilter;
 import org.apache.iceberg.data.IdentityPartitionConverters;
 import org.apache.iceberg.data.Record;
@@ -54,7 +55,7 @@ final class LiveRows {
   private LiveRows() {}
 
   /** Returns the statistics that the table would keep of the new file. */
-  static Metrics write(PinnedTable table, FileScanTask file, NamelessFile to)
+  static Metrics write(PinnedTable table, FileScanTask file, SharedDeletes shared, NamelessFile to)
       throws IOException, InterruptedException {
     Schema schema = table.metadata().schema();
     FileAppender<Record> out =
@@ -66,7 +67,7 @@ final class LiveRows {
             .createWriterFunc(GenericParquetWriter::create)
             .build();
     try (out;
-        CloseableIterable<Record> rows = read(table, file)) {
+        CloseableIterable<Record> rows = read(table, file, shared)) {
       for (Record row : rows) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
@@ -81,7 +82,8 @@ final class LiveRows {
   }
 
   /** The rows may have further fields at their ends, which only the deletes need. */
-  private static CloseableIterable<Record> read(PinnedTable table, FileScanTask file) {
+  private static CloseableIterable<Record> read(
+      PinnedTable table, FileScanTask file, SharedDeletes shared) {
     TableMetadata metadata = table.metadata();
     // An equality delete may go by a column that has since been dropped.
     Map<Integer, NestedField> everHad = new HashMap<>();
@@ -100,7 +102,13 @@ final class LiveRows {
                             .build()
                         : it)
             .toList();
-    var deletes = new GenericDeleteFilter(table.io(), file, new Schema(fields), metadata.schema());
+    var deletes =
+        new GenericDeleteFilter(table.io(), file, new Schema(fields), metadata.schema()) {
+          @Override
+          protected DeleteLoader newDeleteLoader() {
+            return shared.loader(this::loadInputFile);
+          }
+        };
     ReadBuilder<Record, ?> reader =
         FormatModelRegistry.readBuilder(
             file.file().format(), Record.class, table.io().newInputFile(file.file()));

@@ -78,12 +78,18 @@ public final class TableInputs implements DatasetSource, Closeable {
     // Copies take memory, so they are made on no more threads than there are cores.
     int atOnce =
         entries.isEmpty() || !isPlain() ? 1 : entries.getFirst().location().requestsAtOnce();
+    SharedDeletes deletes = new SharedDeletes();
     Parallel.Pending<List<InputFile>> files =
-        () -> Parallel.map(IntStream.range(0, entries.size()).boxed().toList(), atOnce, this::open);
+        () ->
+            Parallel.map(
+                IntStream.range(0, entries.size()).boxed().toList(),
+                atOnce,
+                position -> open(position, deletes));
     return new Inputs(this, files.getUnchecked(), Set.of(), false);
   }
 
-  private InputFile open(int position) throws IOException, InterruptedException {
+  private InputFile open(int position, SharedDeletes deletes)
+      throws IOException, InterruptedException {
     Entry entry = entries.get(position);
     String path = entry.task.file().location();
     Location original = entry.location();
@@ -92,7 +98,7 @@ public final class TableInputs implements DatasetSource, Closeable {
     if (!entry.read.isPlain(entry.task)) {
       NamelessFile copy = NamelessFile.createIn(spillFolder);
       copies.add(copy);
-      metricsOfCopies.put(position, copyLiveRows(entry, copy));
+      metricsOfCopies.put(position, copyLiveRows(entry, deletes, copy));
       toRead = new LocalFile(copy.path());
       label = "the live rows of " + label;
     }
@@ -103,10 +109,10 @@ public final class TableInputs implements DatasetSource, Closeable {
         new FileRecord.Stated(entry.read.codes(), null, null, ""));
   }
 
-  private static Metrics copyLiveRows(Entry entry, NamelessFile copy)
+  private static Metrics copyLiveRows(Entry entry, SharedDeletes deletes, NamelessFile copy)
       throws IOException, InterruptedException {
     try {
-      return LiveRows.write(entry.read.table(), entry.task, copy);
+      return LiveRows.write(entry.read.table(), entry.task, deletes, copy);
     } catch (NotFoundException | PermacodeException | UncheckedIOException understood) {
       throw understood;
     } catch (RuntimeException e) {

@@ -12,11 +12,13 @@ import dev.permacode.bench.lab.DiskTrial;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Lake;
+import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Meter.Measured;
 import dev.permacode.bench.lab.Report;
 import dev.permacode.bench.lab.SparkApplication;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -38,6 +40,9 @@ public final class Tables extends Scenario {
 
   @Option(names = "--warm-up", description = "Hours before those, left out. Default: 2.")
   private int warmUp = 2;
+
+  @Option(names = "--rest", description = "Seconds before each turn, at scale 1. Default: 10.")
+  private double restSeconds = 10;
 
   @Option(names = "--in-spark", description = "Time the Spark connector too.")
   private boolean inSpark;
@@ -68,7 +73,8 @@ public final class Tables extends Scenario {
         SparkApplication spark = inSpark ? sparkOptions.startWith(lake, lab) : null) {
       Way table = new Way("table", hour -> intoTable(lab, lake, hour));
       Way folder = new Way("folder", hour -> intoFolder(lab, hour));
-      List<Way> ways = new ArrayList<>(List.of(table, folder));
+      List<Way> ways =
+          new ArrayList<>(List.of(table, folder, new Way("dd", hour -> diskAlone(lab, hour))));
       if (spark != null) {
         ways.add(new Way("spark", hour -> inSpark(lab, lake, spark, hour)));
       }
@@ -87,6 +93,9 @@ public final class Tables extends Scenario {
     for (int hour = 1 - warmUp; hour <= hours; hour++) {
       for (Way way : hour % 2 == 0 ? ways : ways.reversed()) {
         Input input = lab.write(way.name + hour, lab.traffic().hour(lab.ledger().size()));
+        // A virtual disk takes a burst quickly, and then crawls until its host has stored that.
+        Meter.pause(
+            Duration.ofMillis((long) (1000 * restSeconds * Math.min(1, lab.traffic().scale()))));
         Figures figures = report.add(way.name + " " + hour, way.loader.load(input));
         if (hour >= 1) {
           way.runs.add(figures);
@@ -109,11 +118,14 @@ public final class Tables extends Scenario {
     Path out = Lab.outputOf(input).folder();
     Measured<JsonNode> load =
         lab.measure(() -> lab.cluster().run("load", Lab.DICTIONARY, input.folder(), "--out", out));
-    long bytes = FileUtils.sizeOfDirectory(out.toFile());
     lab.check(input, load.result());
-    // In the output's place, so that the disk is as full as it was for the load.
-    double disk = DiskTrial.run(out, bytes).get("disk_s");
-    return load.figures().with(Lab.phasesOf(load.result())).with("disk_s", disk);
+    return load.figures().with(Lab.phasesOf(load.result()));
+  }
+
+  /** The least that a flushed copy of the input can take, and how much the disk itself varies. */
+  private static Figures diskAlone(Lab lab, Input input) throws IOException {
+    long bytes = FileUtils.sizeOfDirectory(input.folder().toFile());
+    return new Figures().with(WALL, DiskTrial.run(lab.scratch("disk"), bytes).get("disk_s"));
   }
 
   private static Figures inSpark(Lab lab, Lake lake, SparkApplication spark, Input input)

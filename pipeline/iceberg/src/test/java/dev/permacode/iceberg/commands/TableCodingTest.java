@@ -57,6 +57,32 @@ final class TableCodingTest extends TableWorkbench {
   }
 
   @Test
+  void anAppendIsLoadedWithoutALookAtTheOlderManifests() throws Exception {
+    lake.createEvents();
+    lake.addEvents(1, "spring", "ann", "bob");
+    load().succeeded();
+    Table events = lake.table("events");
+    String older = events.currentSnapshot().dataManifests(events.io()).getFirst().path();
+    lake.addEvents(0, "spring", "bob", "cy");
+    events.io().deleteFile(older);
+    assertThat(filesMade(load("--json"))).isOne();
+    assertThat(lake.rows("coded", "uid", "uid_code"))
+        .containsExactlyInAnyOrderElementsOf(withCodes(users, "ann", "bob", "bob", "cy"));
+  }
+
+  @Test
+  void aDeleteFileThatSeveralFilesShareTakesOnlyItsOwnRowsFromEach() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann", "bob");
+    lake.addEvents(0, "spring", "cy", "dee");
+    TestLake.deleteRowNOfFileN(lake.table("events"));
+    load().succeeded();
+    assertThat(lake.rows("coded", "uid"))
+        .hasSize(2)
+        .containsExactlyInAnyOrderElementsOf(lake.rows("events", "uid"));
+  }
+
+  @Test
   void droppedValuesAreNowhereInTheTarget() throws Exception {
     String campaigns = createDictionary("bytes");
     lake.create(

@@ -24,6 +24,8 @@ import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.deletes.PositionDelete;
+import org.apache.iceberg.deletes.PositionDeleteWriter;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.io.OutputFile;
@@ -142,6 +144,23 @@ final class TestLake implements AutoCloseable {
       change.addDeletes(writer.toDeleteFile());
     }
     change.commit();
+  }
+
+  /** With one delete file, for a table of one partition. */
+  static void deleteRowNOfFileN(Table table) throws IOException {
+    List<FileScanTask> files = filesOf(table);
+    PositionDeleteWriter<Record> writer =
+        Parquet.writeDeletes(newFile(table))
+            .withSpec(table.spec())
+            .withPartition(files.getFirst().partition())
+            .buildPositionWriter();
+    try (writer) {
+      long row = 0;
+      for (String path : files.stream().map(it -> it.file().location()).sorted().toList()) {
+        writer.write(PositionDelete.<Record>create().set(path, row++));
+      }
+    }
+    table.newRowDelta().addDeletes(writer.toDeleteFile()).commit();
   }
 
   static List<FileScanTask> filesOf(Table table) throws IOException {

@@ -42,6 +42,7 @@ public final class VendingCatalog {
         Map.of(
             "uri", "jdbc:sqlite:" + arguments[1] + "?busy_timeout=60000",
             "warehouse", "s3://lake/tables",
+            "jdbc.schema-version", "V1",
             "io-impl", "org.apache.iceberg.aws.s3.S3FileIO",
             "s3.endpoint", store.toString(),
             "s3.path-style-access", "true"));

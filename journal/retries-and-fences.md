@@ -76,7 +76,7 @@ A request that is sent twice can bring a note back. Readers used to excuse one l
 | A file beside the entries | Every look at the head lists them all. |
 | **`done/_RUN`** | One more request for a writer. A reader asks only about runs whose notes it has found. |
 
-A late note of a run that failed or was refused [still counts](bugs/late-note-of-a-failed-run.md), since a run that lives leaves the same. Its next retry ends it.
+A late note of a run that failed or was refused needed [a record of its own](bugs/late-note-of-a-failed-run.md), since a run that lives leaves the same.
 
 ## Small refusals in S3
 

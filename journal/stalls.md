@@ -86,9 +86,10 @@ A job's count of activity includes the bytes of the whole process, so another jo
 - **The probe doesn't sync.** On a sound disk a sync can wait long behind a job's own writes, and with `--own-files` one worker that leaves ends the load.
 - **A root counts only for the jobs that use it.** One hung mount is usually hung on every worker.
 
-A root that answers that question and hangs only on some file is still found by the count alone, and so not while another job runs there.
+A root that answers that question and hangs only on some file is found by the count alone, and at first not while another job ran there.
 That includes every local disk, since ext4 answers from memory, as a tester (a model) showed by freezing one. Two better probes were weighed, and neither was built. Deleting a name that isn't there should wait on a frozen
 file system, but a cache can answer it on a disk that really hangs. A synced write or a direct read does reach the disk, but needs a file in the users' root, and can wait long on a sound, busy one.
+So the job [watches its own operations](bugs/hung-worker-holds-the-only-batch.md) instead, which needs no probe.
 
 ## The limit on open loads
 

@@ -11,3 +11,6 @@
 - **Later:** Another job on that worker hid the stall while it ran, as the kernel counts for the whole process. So a worker now [probes its disks](../stalls.md#a-worker-whose-disk-hangs-leaves), and leaves while one hangs.
   Two other fixes were weighed, and neither was built. Counting each job's own bytes misses its spools,
   and a task's progress misses its writing, so either could fail a sound job that today only waits.
+- **Later still:** A local root answers the probe while it hangs, so another job still hid that. A job's operations on mounted disks are now watched (`FileWaits`).
+  While one is under way and none ends, the process's bytes don't count for that job. At all other times they do, so spools and object stores are judged as before, and a sound job is as safe as when it runs alone.
+  `HungDiskTest.aJobThatWaitsForItsRootStandsStillThoughAnotherJobMovesBytes` hangs on a named pipe. No frozen file system was tried.

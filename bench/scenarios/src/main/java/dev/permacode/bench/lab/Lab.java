@@ -370,8 +370,9 @@ public final class Lab implements Closeable {
   public static Figures phasesOf(JsonNode load) {
     Figures figures = new Figures();
     load.optional("strikes").ifPresent(count -> figures.with("strikes", count.asDouble()));
-    load.valueStream()
-        .flatMap(JsonNode::propertyStream)
+    // A table's report has only its total under "seconds".
+    load.path(load.has("phases") ? "phases" : "seconds")
+        .propertyStream()
         .forEach(
             phase -> figures.with("phase_" + phase.getKey() + "_s", phase.getValue().asDouble()));
     return figures;

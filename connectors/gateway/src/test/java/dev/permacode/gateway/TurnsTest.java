@@ -160,6 +160,17 @@ final class TurnsTest {
   }
 
   @Test
+  void encodesThatWaitForTheClusterHoldNoTurnUntilTheyHaveAQuarterOfTheRoom() {
+    Turns turns = new Turns(CallBudget.of(1 << 30, 1), 10, Duration.ZERO);
+    int waiting = 0;
+    for (; turns.running() == 0; waiting++) {
+      turns.enter().awaitLookup(1, 100);
+    }
+
+    assertThat(waiting).isBetween(240, 256);
+  }
+
+  @Test
   void aLoadGetsATurnBesideTwoStuckDictionaries() throws Exception {
     Turns turns = new Turns(CallBudget.of(1 << 30, 2), 10, Duration.ZERO);
     for (String stuck : List.of("first", "first", "second")) {

@@ -8,6 +8,7 @@ import dev.permacode.core.env.Meter;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.gateway.service.Assigners;
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
@@ -49,7 +50,7 @@ public final class JsonCalls {
     return List.of(
         route("load", Role.LOAD, this::load).behind(turns::enterToLoad),
         route("get_or_assign", Role.LOAD, this::getOrAssign).behind(turns::enterToLoad),
-        route("encode", Role.READ, (fields, _) -> encode(fields)).behind(turns),
+        route("encode", Role.READ, this::encode).behind(turns),
         route("decode", Role.READ, this::decode).behind(turns));
   }
 
@@ -109,9 +110,13 @@ public final class JsonCalls {
         dictionaries.report(request, assigned), answer -> JsonRows.write(assigned.codes(), answer));
   }
 
-  private WebResponse encode(Fields fields) {
+  private WebResponse encode(Fields fields, WebRequest call) {
     Strings values = values(fields);
     Request.Encode request = fields.whole(Request.Encode::of);
+    // A kind of its own may need a survey, which takes far more memory than the rows do.
+    if (request.reading().kind() == ValueKind.BYTES) {
+      ((Turns.Turn) call.pass()).awaitLookup(values.count(), call.body().length);
+    }
     return dictionaries.encode(request, snapshot -> encode(request, values, snapshot));
   }
 

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A load may wait long for the cluster, so one whose rows fit in that room waits there, and
  * gives its turn up. A dictionary's further loads get no turn while its waiting ones have more room
- * than is free, so one that is stuck takes neither the others' turns nor their room.
+ * than is free, so one that is stuck takes neither the others' turns nor their room. Small encodes
+ * wait there too.
  *
  * <p>Large loads keep their turns, and so do answers that don't fit. While those have every turn,
  * there is one spare. It goes to no load if loads may be what is stuck, and a silent caller can't
@@ -303,7 +304,7 @@ public final class Turns implements RequestGate {
 
     /** The load has read all of its rows. It gives its turn up if there is room for them. */
     public void awaitCluster(long rows, long bytes) {
-      long weight = BYTES_PER_LOAD + BYTES_PER_ROW * rows + COPIES_OF_A_VALUE * bytes;
+      long weight = weightOf(rows, bytes);
       synchronized (Turns.this) {
         if (weight <= roomForAnswers.availablePermits() / 2 && takeRoom((int) weight)) {
           waitsForCluster = true;
@@ -311,6 +312,23 @@ public final class Turns implements RequestGate {
           deal();
         }
       }
+    }
+
+    /**
+     * The same for an encode. Those take at most a quarter of the room, and leave loads the rest.
+     */
+    public void awaitLookup(long rows, long bytes) {
+      long weight = weightOf(rows, bytes);
+      synchronized (Turns.this) {
+        if (roomForAnswers.availablePermits() - weight >= allRoom / 4 * 3
+            && takeRoom((int) weight)) {
+          deal();
+        }
+      }
+    }
+
+    private static long weightOf(long rows, long bytes) {
+      return BYTES_PER_LOAD + BYTES_PER_ROW * rows + COPIES_OF_A_VALUE * bytes;
     }
 
     public void beginAnswer() {

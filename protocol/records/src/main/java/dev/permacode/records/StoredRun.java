@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param sum a digest of its entries and its outline, made from the strings
  * @param tagged whether its pages have the larger form that is quicker to probe
  * @param slice present if it has only a share of those strings
+ * @param valueRadix unless it is 0, values are stored in groups, as digits of this radix
  */
 public record StoredRun(
     @Tag(1) int shard,
@@ -26,7 +27,8 @@ public record StoredRun(
     @Tag(11) long salt,
     @Tag(12) long sum,
     @Tag(13) boolean tagged,
-    @Tag(value = 900, since = 6) Optional<Slice> slice) {
+    @Tag(value = 900, since = 6) Optional<Slice> slice,
+    @Tag(value = 905, since = 6) int valueRadix) {
 
   /**
    * A run's place in a {@link StoredLevel}: it has the strings below {@code endRank} whose

@@ -62,6 +62,7 @@ public final class IndexRun {
         + header.count()
         + header.lowBits()
         + header.valueBits()
+        + header.valueRadix()
         + header.pages()
         + (isExact() ? 1 : 0)
         + (isInPlace() ? 1 : 0)

@@ -2,6 +2,7 @@ package dev.permacode.storage.index;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A private, checked copy of one page of a run. Its entries are sorted by fingerprint and
@@ -12,7 +13,7 @@ import dev.permacode.core.Digests;
  *           entry in the run (u32 each); its entries and buckets (u16 each)
  * buckets   for each, a 0 bit and then a 1 for each entry; then two more 0s
  * lows      the low bits of each fingerprint
- * values    each entry's value
+ * values    each entry's value, or in a slice their {@link ValueGroups}
  * checksum  the page's last 4 bytes
  * </pre>
  *
@@ -43,10 +44,11 @@ final class RunPage {
   int count;
   int buckets;
   int lowsAt;
-  private int valuesAt;
+  int valuesAt;
   int lowBits;
   private int valueBits;
   private boolean inPlace;
+  private @Nullable ValueGroups groups;
   boolean tagged;
 
   void read(IndexRun run, int number) {
@@ -75,6 +77,10 @@ final class RunPage {
     valuesAt = lowsAt + count * storedLowBits(tagged, lowBits);
     valueBits = run.header.valueBits();
     inPlace = run.isInPlace();
+    int radix = run.header.valueRadix();
+    if (radix != (groups == null ? 0 : groups.radix)) {
+      groups = radix == 0 ? null : new ValueGroups(radix);
+    }
   }
 
   static void putHeader(
@@ -98,6 +104,9 @@ final class RunPage {
   }
 
   int valueOf(int entry) {
+    if (groups != null) {
+      return groups.valueOf(this, entry);
+    }
     return inPlace
         ? firstEntry + entry
         : (int) (bitsAt(valuesAt + entry * valueBits) & ((1L << valueBits) - 1));
@@ -119,6 +128,8 @@ final class RunPage {
       for (int i = 0, first = firstEntry, end = count; i < end; i++) {
         entries[i] = Pairs.of(entries[i], first + i);
       }
+    } else if (groups != null) {
+      groups.appendTo(entries, this);
     } else {
       append(entries, valuesAt, valueBits, Pairs.SECOND_BITS);
     }

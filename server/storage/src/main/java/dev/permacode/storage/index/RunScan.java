@@ -89,7 +89,8 @@ public final class RunScan {
             its.salt(),
             sum,
             its.tagged(),
-            its.slice()));
+            its.slice(),
+            its.valueRadix()));
   }
 
   private static Outline copyPages(IndexRun run, RunOutput output, LongConsumer pace) {

@@ -7,6 +7,7 @@ import dev.permacode.storage.index.Outline.Boundary;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Packs one run's entries, which are pairs of fingerprint and value, into {@link RunPage}s. */
 final class RunWriter {
@@ -19,6 +20,7 @@ final class RunWriter {
   private final boolean tagged;
   private final int lowBits;
   private final int valueBits;
+  private final @Nullable ValueGroups groups;
   private final long salt;
   private final IntStream.Builder pageStarts = IntStream.builder();
   private final long[] waiting;
@@ -31,6 +33,19 @@ final class RunWriter {
 
   /** For about {@code count} entries, whose values are less than {@code values}. */
   RunWriter(RunOutput output, Target target, int count, int values) {
+    this(output, target, count, values, null);
+  }
+
+  /** One that {@link #finishSlice} ends. Earlier formats have no slices, and no groups. */
+  static RunWriter forSlice(RunOutput output, int count, int stretches) {
+    ValueGroups groups = new ValueGroups(Math.max(2, stretches));
+    return new RunWriter(
+        output, Target.STRETCH, count, stretches, groups.digits > 1 ? groups : null);
+  }
+
+  private RunWriter(
+      RunOutput output, Target target, int count, int values, @Nullable ValueGroups groups) {
+    this.groups = groups;
     this.output = output;
     this.target = target;
     this.tagged = TaggedPage.isFor(target, count);
@@ -46,7 +61,7 @@ final class RunWriter {
             [1
                 + (tagged
                     ? TaggedPage.MOST_ENTRIES
-                    : RunPage.ROOM_BITS / (1 + lowBits + valueBits))];
+                    : RunPage.ROOM_BITS / (1 + lowBits + valueBits - (groups == null ? 0 : 1)))];
   }
 
   /** Takes entries, in any order, that all come after the earlier ones. */
@@ -78,7 +93,11 @@ final class RunWriter {
 
   private boolean fits(long buckets, int count) {
     return buckets < RunPage.ROOM_BITS
-        && valuesAt((int) buckets, count) + count * valueBits <= Byte.SIZE * RunPage.CHECKSUM_AT;
+        && valuesAt((int) buckets, count) + bitsOfValues(count) <= Byte.SIZE * RunPage.CHECKSUM_AT;
+  }
+
+  private int bitsOfValues(int count) {
+    return groups == null ? count * valueBits : groups.bitsFor(count);
   }
 
   private int valuesAt(int buckets, int count) {
@@ -108,7 +127,7 @@ final class RunWriter {
         Pairs.SECOND_BITS,
         RunPage.storedLowBits(tagged, lowBits),
         count);
-    putFields(valuesAt(buckets, count), 0, valueBits, valueBits == 0 ? 0 : count);
+    putValues(valuesAt(buckets, count), count);
     for (int word = 0; word < words.length - 1; word++) {
       Bytes.setLong(page, word * Long.BYTES, words[word]);
     }
@@ -131,6 +150,16 @@ final class RunWriter {
     for (int i = 0; i < count; i++) {
       int bit = first + (int) (entries[i] >>> shift) + i;
       bits[bit >>> 6] |= 1L << bit;
+    }
+  }
+
+  private void putValues(int start, int count) {
+    if (groups == null) {
+      putFields(start, 0, valueBits, valueBits == 0 ? 0 : count);
+      return;
+    }
+    for (int i = 0, at = start; i < count; i += groups.digits, at += groups.bits) {
+      put(at, groups.pack(waiting, i, count));
     }
   }
 
@@ -169,7 +198,8 @@ final class RunWriter {
             salt,
             entrySum + tables.sum(),
             tagged,
-            Optional.empty()));
+            Optional.empty(),
+            0));
   }
 
   /** The same for a slice of a level that takes its shard to this digest. */
@@ -191,6 +221,7 @@ final class RunWriter {
             salt,
             entrySum + IndexRun.sumOfPlace(Optional.of(place)),
             tagged,
-            Optional.of(place)));
+            Optional.of(place),
+            groups == null ? 0 : groups.radix));
   }
 }

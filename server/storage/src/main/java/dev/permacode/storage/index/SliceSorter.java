@@ -122,7 +122,7 @@ public final class SliceSorter {
     List<RunScan> scans =
         inputs.stream().map(run -> new RunScan(run, PAGES_AHEAD / inputs.size())).toList();
     int count = Math.toIntExact(inputs.stream().mapToLong(IndexRun::count).sum());
-    RunWriter writer = new RunWriter(output, Target.STRETCH, Math.max(1, count), stretchCount);
+    RunWriter writer = RunWriter.forSlice(output, Math.max(1, count), stretchCount);
     int steps = count / Math.max(LEAST_STEP, STEP_PER_INPUT * inputs.size()) + 1;
     long stepBytes = inputs.stream().mapToLong(IndexRun::bytes).sum() / steps;
     Pairs entries = new Pairs();

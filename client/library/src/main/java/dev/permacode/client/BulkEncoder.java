@@ -45,10 +45,10 @@ public final class BulkEncoder implements AutoCloseable {
   /** Encodes what is left. Every stream must have ended. */
   public void finish() {
     waves.seal();
-    snapshot.check(intake.tally());
+    snapshot.surveyor.check(intake.tally());
     waves.sendLastWave(false);
     if (missed) {
-      snapshot.checkAfterMiss(intake.tally());
+      snapshot.surveyor.checkAfterMiss(intake.tally());
     }
     waves.handOutCodes();
   }

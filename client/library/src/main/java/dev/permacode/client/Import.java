@@ -197,7 +197,9 @@ public final class Import implements AutoCloseable {
     if (pairs.plan.count() > 0) {
       // The leader judges too, but only once loads are held.
       Spellings held =
-          (intake.needsSpellings() ? snapshot.survey() : Optional.<CatalogRequest.Survey>empty())
+          (intake.needsSpellings()
+                  ? snapshot.surveyor.survey()
+                  : Optional.<CatalogRequest.Survey>empty())
               .map(survey -> base.values().withSurvey(survey.spellings(), snapshot.count()))
               .orElse(base.values())
               .spellingsToJudge();

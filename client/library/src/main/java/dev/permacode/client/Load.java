@@ -96,8 +96,8 @@ public final class Load implements AutoCloseable {
               shardMap, lookups, participation.base, participation.values, options.reading());
       this.intake = base.newIntake(!committedBefore);
       if (intake.needsSpellings() && options.part() == 0) {
-        caller.ifPresent(base::requireRightToSurvey);
-        base.survey().ifPresent(shardMap.context::ask);
+        caller.ifPresent(base.surveyor::requireRightToSurvey);
+        base.surveyor.survey().ifPresent(shardMap.context::ask);
       }
     } catch (RuntimeException | Error failure) {
       close();

@@ -147,7 +147,7 @@ final class SharedLoads {
   private Snapshot latest() {
     Snapshot plain = dictionary.latest();
     if (plain.rule().with(reading).kind() != plain.rule().kind()) {
-      caller.ifPresent(plain::requireRightToSurvey);
+      caller.ifPresent(plain.surveyor::requireRightToSurvey);
     }
     return plain.reading(reading);
   }

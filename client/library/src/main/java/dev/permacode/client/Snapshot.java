@@ -10,29 +10,19 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
-import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Reading;
-import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Ruling;
-import dev.permacode.core.values.Spelling;
-import dev.permacode.core.values.SpellingScan;
-import dev.permacode.core.values.Spellings;
-import dev.permacode.core.values.ValueKind;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -44,7 +34,8 @@ import java.util.stream.LongStream;
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
 public final class Snapshot {
   private static final int BATCH = 8192;
-  private static final Duration TO_SHARE_A_SURVEY = Duration.ofSeconds(2);
+
+  final SpellingSurveyor surveyor;
 
   private final ShardMap shardMap;
   private final Lookups lookups;
@@ -53,17 +44,18 @@ public final class Snapshot {
   private final Reading own;
   private final ValueReader reader;
 
-  /** Only its spellings change, by a survey. */
-  private volatile RuleState state;
-
   Snapshot(ShardMap shardMap, Lookups lookups, Lineage lineage, RuleState state, Reading own) {
     this.shardMap = shardMap;
     this.lookups = lookups;
     this.lineage = lineage;
     this.head = lineage.head();
-    this.state = state;
+    this.surveyor = new SpellingSurveyor(this, shardMap, state);
     this.own = own;
     this.reader = new ValueReader(state.rule().with(own), lookups, lineage);
+  }
+
+  private RuleState state() {
+    return surveyor.state();
   }
 
   /** The rule by which it reads values, with its {@link #reading} if it has one. */
@@ -78,7 +70,7 @@ public final class Snapshot {
    * After any erasure such a kind needs exact options.
    */
   public Snapshot reading(Reading options) {
-    return reading(options, this::shareIfAble);
+    return reading(options, surveyor::shareIfAble);
   }
 
   /**
@@ -87,38 +79,28 @@ public final class Snapshot {
    * that is of this version or one before.
    */
   public Snapshot readingPrivately(Reading options, Snapshot earlier) {
-    RuleState told = state;
-    RuleState kept = earlier.state;
-    long known = Math.min(surveyed(kept), earlier.count());
-    if (earlier.shardMap.spec.id() == shardMap.spec.id()
-        && lineage.contains(earlier.head)
-        && known > surveyed(told)) {
-      Spellings all = told.spellings().plus(kept.spellings().all());
-      state = told.withSurvey(all, known);
+    if (earlier.shardMap.spec.id() == shardMap.spec.id() && lineage.contains(earlier.head)) {
+      surveyor.learnFrom(earlier.surveyor);
     }
     return reading(options, unshared -> {});
   }
 
-  private static long surveyed(RuleState state) {
-    return Math.min(state.surveyed(), state.spellings().scanned());
-  }
-
   private Snapshot reading(Reading options, Consumer<CatalogRequest.Survey> share) {
-    if (state.rule().with(options).kind() != state.rule().kind()) {
-      survey().ifPresent(share);
-      if (!options.exact() && state.spellingsToJudge().mayLackErased()) {
+    if (state().rule().with(options).kind() != state().rule().kind()) {
+      surveyor.survey().ifPresent(share);
+      if (!options.exact() && state().spellingsToJudge().mayLackErased()) {
         throw PermacodeException.invalid(
             Ruling.ownKindAfterErasure(shardMap.spec.name(), options.kind()));
       }
     }
-    Snapshot changed = new Snapshot(shardMap, lookups, lineage, state, options);
-    changed.check(changed.newIntake(false).tally());
+    Snapshot changed = new Snapshot(shardMap, lookups, lineage, state(), options);
+    changed.surveyor.check(changed.newIntake(false).tally());
     return changed;
   }
 
   /** This version under another snapshot's rule, for processes that must all read values alike. */
   public Snapshot under(Rule rule) {
-    return new Snapshot(shardMap, lookups, lineage, state.withRule(rule), own);
+    return new Snapshot(shardMap, lookups, lineage, state().withRule(rule), own);
   }
 
   /**
@@ -126,23 +108,24 @@ public final class Snapshot {
    * the caller's name.
    */
   public Snapshot onBehalfOf(Optional<Identity> who) {
-    return who.map(it -> new Snapshot(shardMap, lookups.onBehalfOf(it.name()), lineage, state, own))
+    return who.map(
+            it -> new Snapshot(shardMap, lookups.onBehalfOf(it.name()), lineage, state(), own))
         .orElse(this);
   }
 
   /** For Permacode's own modules: see {@link Lookups#checkingName}. */
   public Snapshot checkingName() {
-    return new Snapshot(shardMap, lookups.checkingName(), lineage, state, own);
+    return new Snapshot(shardMap, lookups.checkingName(), lineage, state(), own);
   }
 
   /** For Permacode's own tools: the audit log has its decodes as an export. */
   public Snapshot forExport() {
-    return new Snapshot(shardMap, lookups.forExport(), lineage, state, own);
+    return new Snapshot(shardMap, lookups.forExport(), lineage, state(), own);
   }
 
   /** See {@link Lookups#forAudit}. */
   Snapshot forAudit() {
-    return new Snapshot(shardMap, lookups.forAudit(), lineage, state, own);
+    return new Snapshot(shardMap, lookups.forAudit(), lineage, state(), own);
   }
 
   DictionarySpec spec() {
@@ -162,89 +145,20 @@ public final class Snapshot {
 
   /** A later version of this history, read in the same way. */
   Snapshot movedOnTo(Lineage later) {
-    return new Snapshot(shardMap, lookups, later, state, own);
+    return new Snapshot(shardMap, lookups, later, state(), own);
   }
 
   Intake newIntake(boolean judged) {
-    return new Intake(reader, state, own, judged);
+    return new Intake(reader, state(), own, judged);
   }
 
   Screen newScreen() {
-    return new Screen(this, shardMap.spec.name(), state);
+    return new Screen(this, shardMap.spec.name(), state());
   }
 
   /** Like {@link #find}, for the strings that {@link #values} gave. */
   Codes findValues(Strings values) {
     return lookups.encode(head, values);
-  }
-
-  void check(RowTally encoded) {
-    if (refusalOf(encoded).isPresent()) {
-      // The strings that are yet to be read may show that a spelling is chance.
-      surveyAndCheck(encoded);
-    }
-  }
-
-  private Optional<String> refusalOf(RowTally encoded) {
-    return new Ruling(shardMap.spec.name(), state.rule(), state.spellingsToJudge(), encoded, 0)
-        .onEncode();
-  }
-
-  private void surveyAndCheck(RowTally encoded) {
-    survey().ifPresent(this::shareIfAble);
-    Optional<String> refusal = refusalOf(encoded);
-    if (refusal.isPresent()) {
-      throw PermacodeException.invalid(refusal.get());
-    }
-  }
-
-  /** Only a miss can be wrong for want of the held spellings, so they are not read before one. */
-  void checkAfterMiss(RowTally encoded) {
-    if (state.rule().kindGiven() && encoded.readAs().isEmpty()) {
-      // A dictionary of UUIDs is read only before it would refuse.
-      check(encoded);
-    } else if (!encoded.sightings().stream().allMatch(RowTally.Sighting::excused)) {
-      surveyAndCheck(encoded);
-    }
-  }
-
-  private void shareIfAble(CatalogRequest.Survey survey) {
-    try {
-      shardMap.context.catalog().call(survey, TO_SHARE_A_SURVEY);
-    } catch (PermacodeException theNextReaderSurveysAgain) {
-      // A read needs neither a leader nor the right to load.
-    }
-  }
-
-  void requireRightToSurvey(Identity caller) {
-    if (surveyed(state) < count()) {
-      caller.limits().requireDecoding();
-    }
-  }
-
-  /** Finds the spellings of the strings that the catalog knows nothing about, if there are any. */
-  Optional<CatalogRequest.Survey> survey() {
-    RuleState before = state;
-    long known = surveyed(before);
-    if (known >= count()) {
-      return Optional.empty();
-    }
-    AtomicReference<Spellings> all = new AtomicReference<>(Spellings.NONE);
-    long endOfErased =
-        readFrom(
-            known,
-            (codes, values) -> {
-              List<Spelling> found = new ArrayList<>();
-              new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
-              all.updateAndGet(soFar -> soFar.plus(found));
-            });
-    Spellings news = before.rule().kindGiven() ? all.get().unquoted() : all.get();
-    Spellings held = before.spellings().plus(news.all()).withScanned(count());
-    if (endOfErased > before.surveyed()) {
-      held = held.withErased();
-    }
-    state = before.withSurvey(held, count());
-    return Optional.of(new CatalogRequest.Survey(shardMap.spec.id(), head, known, held));
   }
 
   /**
@@ -484,25 +398,7 @@ public final class Snapshot {
   public Erasure erase(Codes codes, long[] absent, Duration purgeWithin) {
     CatalogRequest.Erase.checkTerm(purgeWithin);
     checkCodes(codes, Snapshot::atIndex);
-    long[] distinct =
-        LongStream.of(codes.array())
-            .filter(code -> code != Codes.NONE)
-            .sorted()
-            .distinct()
-            .toArray();
-    // Even with nothing to erase, since another cluster may have gone on and have the values.
-    Reply.Versions now =
-        shardMap.context.ask(
-            new CatalogRequest.Latest(
-                shardMap.spec.id(), false, CatalogRequest.Latest.FOR_A_CHANGE, ""));
-    if (distinct.length == 0 && absent.length == 0) {
-      return Erasure.ofNothing(shardMap, head);
-    }
-    if (!now.lineage().contains(head)) {
-      throw head.notInThisHistory();
-    }
-    return new Snapshot(shardMap, lookups, now.lineage(), now.values(), Reading.EXACT)
-        .eraseAsNewest(distinct, LongStream.of(absent).sorted().distinct().toArray(), purgeWithin);
+    return new ErasureMaker(shardMap, lookups).erase(head, codes, absent, purgeWithin);
   }
 
   /**
@@ -513,33 +409,6 @@ public final class Snapshot {
     return values.isNull(row) || lineage.resumptions().stream().allMatch(it -> it.retired() == 0)
         ? OptionalLong.empty()
         : OptionalLong.of(shardMap.spec.hash().fingerprint(values, row));
-  }
-
-  private Erasure eraseAsNewest(long[] distinct, long[] absent, Duration purgeWithin) {
-    for (long stray : rule().strays()) {
-      if (Arrays.binarySearch(distinct, stray) >= 0) {
-        throw PermacodeException.invalid(
-            "The value with code %d can't be erased: '%s' was given its kind when it held that id in a spelling of its own, and finds it only by those bytes. Leave it out."
-                .formatted(stray, shardMap.spec.name()));
-      }
-    }
-    if (rule().kind() == ValueKind.BYTES && state.surveyed() < count()) {
-      surveyBeforeErasing();
-    }
-    return Erasure.commit(shardMap, lookups.toErase(lineage, distinct).with(absent, purgeWithin));
-  }
-
-  /** It is the last chance to learn their spellings. The next survey notices if it was missed. */
-  private void surveyBeforeErasing() {
-    try {
-      survey().ifPresent(shardMap.context::ask);
-    } catch (PermacodeException failure) {
-      // An admin who may not decode may still erase, as may one who has lost other strings.
-      if (failure.kind() != PermacodeException.Kind.DAMAGED
-          && failure.kind() != PermacodeException.Kind.UNAVAILABLE) {
-        failure.rethrowUnless(PermacodeException.Kind.DENIED);
-      }
-    }
   }
 
   /** For batches whose strings may be too long to hold at once. */

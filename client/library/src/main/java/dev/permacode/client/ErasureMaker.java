@@ -1,0 +1,65 @@
+package dev.permacode.client;
+
+import dev.permacode.client.read.Lookups;
+import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.values.Reading;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** Makes an {@link Erasure} of codes from any version, by the newest version's rule. */
+final class ErasureMaker {
+  private final ShardMap shardMap;
+  private final Lookups lookups;
+
+  ErasureMaker(ShardMap shardMap, Lookups lookups) {
+    this.shardMap = shardMap;
+    this.lookups = lookups;
+  }
+
+  /**
+   * The codes must be in use in that version. See {@link Snapshot#erase(Codes, long[], Duration)}.
+   */
+  Erasure erase(Head head, Codes codes, long[] absent, Duration purgeWithin) {
+    long[] distinct =
+        LongStream.of(codes.array())
+            .filter(code -> code != Codes.NONE)
+            .sorted()
+            .distinct()
+            .toArray();
+    // Even with nothing to erase, since another cluster may have gone on and have the values.
+    Reply.Versions now =
+        shardMap.context.ask(
+            new CatalogRequest.Latest(
+                shardMap.spec.id(), false, CatalogRequest.Latest.FOR_A_CHANGE, ""));
+    if (distinct.length == 0 && absent.length == 0) {
+      return Erasure.ofNothing(shardMap, head);
+    }
+    if (!now.lineage().contains(head)) {
+      throw head.notInThisHistory();
+    }
+    Snapshot newest = new Snapshot(shardMap, lookups, now.lineage(), now.values(), Reading.EXACT);
+    refuseStrays(newest, distinct);
+    newest.surveyor.surveyBeforeErasing();
+    return Erasure.commit(
+        shardMap,
+        lookups
+            .toErase(now.lineage(), distinct)
+            .with(LongStream.of(absent).sorted().distinct().toArray(), purgeWithin));
+  }
+
+  private void refuseStrays(Snapshot newest, long[] distinct) {
+    for (long stray : newest.rule().strays()) {
+      if (Arrays.binarySearch(distinct, stray) >= 0) {
+        throw PermacodeException.invalid(
+            "The value with code %d can't be erased: '%s' was given its kind when it held that id in a spelling of its own, and finds it only by those bytes. Leave it out."
+                .formatted(stray, shardMap.spec.name()));
+      }
+    }
+  }
+}

@@ -108,7 +108,7 @@ public final class Compaction {
   /** The oldest that is due, so that newer ones can be merged beside it. */
   private static List<MergePolicy.Candidate<PackFile>> toErase(
       PackHoldings holdings, List<MergePolicy.Candidate<PackFile>> files, long room) {
-    Set<PackFile> due = holdings.filesToPurge();
+    Set<PackFile> due = holdings.purges.dueFiles();
     return files.stream()
         .filter(file -> due.contains(file.file()) && file.liveBytes() <= room)
         .limit(1)

@@ -12,10 +12,7 @@ import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -36,6 +33,8 @@ final class PackHoldings implements Holdings {
   /** The inputs of the merges that are running, and the lock for choosing more. */
   final Set<PackFile> merging = ConcurrentHashMap.newKeySet();
 
+  final Purges purges;
+
   private final Scheduler scheduler;
   private final Cache cache;
   private final Disk disk;
@@ -48,9 +47,7 @@ final class PackHoldings implements Holdings {
   private final DepartedShards departed;
   private final SlabsByShard slabs;
 
-  private final OpenWriters writers = new OpenWriters();
   private volatile Set<Integer> everHere = Set.of();
-  private volatile DirtyFiles dirty = new DirtyFiles(Erased.NONE);
   private volatile RecentStrings recent;
   private boolean closed;
 
@@ -60,6 +57,7 @@ final class PackHoldings implements Holdings {
     this.disk = cache.disk();
     this.spec = spec;
     this.files = new PackFiles(scheduler, cache, spec, readers);
+    this.purges = new Purges(scheduler, this, files::isOwn);
     this.departed = new DepartedShards(spec);
     this.slabs = new SlabsByShard(spec, files, departed);
     this.hash = spec.hash();
@@ -346,7 +344,7 @@ final class PackHoldings implements Holdings {
   }
 
   PackWriter newWriter(Priority priority) {
-    return writers.add(new PackWriter(scheduler, cache, spec, priority));
+    return purges.writers.add(new PackWriter(scheduler, cache, spec, priority));
   }
 
   @Override
@@ -357,8 +355,7 @@ final class PackHoldings implements Holdings {
 
   @Override
   public synchronized void replaceErased(Erased all) {
-    dirty = new DirtyFiles(all);
-    writers.noteErasure();
+    purges.replaceErased(all);
     forgetRecent();
   }
 
@@ -379,52 +376,17 @@ final class PackHoldings implements Holdings {
 
   @Override
   public Erased erased() {
-    return dirty.erased;
-  }
-
-  /** The files that have an erased string whose bytes can wait no longer. */
-  Set<PackFile> filesToPurge() {
-    long now = scheduler.now().toEpochMilli();
-    Map<PackFile, Grace> due = dirty.among(files(), shards());
-    due.values().removeIf(grace -> !grace.hasStarted(now));
-    return due.keySet();
+    return purges.erased();
   }
 
   @Override
   public Optional<PurgeOwed> purgeOwed() {
-    Map<PackFile, Grace> found = dirty.among(files(), shards());
-    long bytes = found.keySet().stream().mapToLong(PackFile::size).sum();
-    return (unreadable().isEmpty() ? found.values().stream() : erased().oldest().stream())
-        .min(Comparator.comparingLong(Grace::version))
-        .map(grace -> new PurgeOwed(grace, bytes));
+    return purges.owed();
   }
 
   @Override
   public OptionalLong bytesToErase() {
-    // First, since a listing can miss a file that is being renamed.
-    OptionalLong unfinished = writers.bytesBegunBeforeErasure();
-    if (unfinished.isPresent()) {
-      return unfinished;
-    }
-
-    // By the folder, which also has the files that can't be read, or have yet to be deleted.
-    Set<String> names = new HashSet<>(writers.begunSinceErasure());
-    List<String> listed = disk.list();
-    names.addAll(writers.begunSinceErasure());
-    Set<PackFile> clean = new HashSet<>(files());
-    clean.removeAll(filesToPurge());
-    clean.forEach(file -> names.add(file.name()));
-    OptionalLong bytes =
-        listed.stream()
-            .filter(
-                name ->
-                    files.isOwn(name.replace(StoredFile.UNFINISHED, "")) && !names.contains(name))
-            .mapToLong(name -> disk.size(name).orElse(0))
-            .reduce(Long::sum);
-    if (bytes.isEmpty()) {
-      disk.syncDirectory();
-    }
-    return bytes;
+    return purges.bytesToErase();
   }
 
   @Override

@@ -23,7 +23,9 @@ public final class Main {
     // Java keeps a name's address for 30 s and a failure for 10, and a node may move in less.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    Optional.ofNullable(Long.getLong("permacode.vectorsAfter")).ifPresent(Vectors::useAfter);
+    boolean isNode = args.length > 0 && args[0].equals("node");
+    Optional.ofNullable(Long.getLong("permacode.vectorsAfter"))
+        .ifPresent(strings -> Vectors.useAfter(strings, !isNode));
     if (Boolean.getBoolean("permacode.headStart")) {
       HeadStart.begin();
     }

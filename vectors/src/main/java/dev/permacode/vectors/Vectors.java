@@ -36,11 +36,13 @@ public final class Vectors {
 
   /**
    * Has the process change to the kernels, if it can, soon after it has handled so many strings.
+   *
+   * @param readsFiles if not it must never expand Snappy, whose kernel takes the longest to compile
    */
-  public static void useAfter(long strings) {
+  public static void useAfter(long strings, boolean readsFiles) {
     Runnable change =
         () -> {
-          prepare().ifPresent(KernelSwitch::use);
+          prepare(readsFiles).ifPresent(KernelSwitch::use);
           LOG.log(
               Level.INFO,
               KernelSwitch.current() == null ? "Carrying on without vectors." : "Using vectors.");
@@ -77,12 +79,15 @@ public final class Vectors {
   /**
    * A kernel is ready when it allocates nothing: until it is compiled, each vector is an object.
    */
-  static Optional<Kernels> prepare() {
+  static Optional<Kernels> prepare(boolean readsFiles) {
     if (!areSupported()) {
       return Optional.empty();
     }
     Kernels kernels = new VectorKernels();
     List<Runnable> exercises = exercisesOf(kernels);
+    if (readsFiles) {
+      exercises.addAll(exercisesOfSnappy(kernels));
+    }
     ThreadMXBean thread = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long giveUp = thread.getCurrentThreadCpuTime() + MOST_PROCESSOR_TIME.toNanos();
     while (thread.getCurrentThreadCpuTime() < giveUp) {
@@ -114,6 +119,12 @@ public final class Vectors {
     for (Strings strings : List.of(even, mixed, sparse, Samples.strings(random, 1, Samples.UUID))) {
       exercises.add(exerciseOf(kernels, shapes, strings));
     }
+    return exercises;
+  }
+
+  private static List<Runnable> exercisesOfSnappy(Kernels kernels) {
+    RandomGenerator random = new SplittableRandom(1);
+    List<Runnable> exercises = new ArrayList<>();
     byte[] expanded = new byte[SNAPPY_BYTES + SnappyBlock.SLACK];
     for (int longOneIn : new int[] {10, 20, 30, 100, 1000, Integer.MAX_VALUE}) {
       byte[] block = Samples.snappy(random, SNAPPY_BYTES, longOneIn);

@@ -46,7 +46,7 @@ class KernelsTest {
   @BeforeAll
   static void compile() {
     assumeTrue(Vectors.areSupported(), "needs AVX2");
-    kernels = Vectors.prepare().orElseThrow();
+    kernels = Vectors.prepare(true).orElseThrow();
   }
 
   @AfterAll

@@ -59,8 +59,9 @@ class CopyCheckTest {
     assertThat(links()).hasSize(3);
     assertThat(passes(links(), _ -> {})).isTrue();
 
+    long length = links().stream().mapToLong(link -> link.slab().header().length()).sum();
     long refusals =
-        IntStream.range(0, 2 * Byte.SIZE * SlabPages.DATA_BYTES)
+        IntStream.range(0, Byte.SIZE * (int) length)
             .filter(bit -> !passes(links(), pages -> flipUnderChecksum(pages, bit)))
             .count();
 

@@ -41,17 +41,60 @@ public interface Disk {
     return open(name);
   }
 
-  /** A read of one of its files that fills an array. */
+  /**
+   * A read of one of its files that fills an array.
+   *
+   * @param gaps a bit for each of its first 64 pages of {@link Memory#PAGE_BYTES} that is read only
+   *     to reach the next, and is left out of the array
+   */
   @SuppressWarnings("ArrayRecordComponent") // The caller reads the array afterwards.
-  record Read(File file, long position, byte[] into) {
+  record Read(File file, long position, byte[] into, long gaps) {
+    /** Copies so many of the bytes that were read, from an offset among them. */
+    public interface Source {
+      void copy(int from, byte[] into, int at, int length);
+    }
+
+    public Read(File file, long position, byte[] into) {
+      this(file, position, into, 0);
+    }
+
+    /** With its gaps. */
+    public int length() {
+      return into.length + Long.bitCount(gaps) * Memory.PAGE_BYTES;
+    }
+
+    /** An array for {@link #attempt(byte[])}. */
+    public byte[] roomForAll() {
+      return gaps == 0 ? into : new byte[length()];
+    }
+
     /** Returns whether it went well. */
     public boolean attempt() {
+      return attempt(roomForAll());
+    }
+
+    public boolean attempt(byte[] all) {
       try {
-        file.read(position, into, 0, into.length);
-        return true;
+        file.read(position, all, 0, all.length);
       } catch (PermacodeException e) {
         return false;
       }
+      if (gaps != 0) {
+        fillFrom((from, target, at, length) -> System.arraycopy(all, from, target, at, length));
+      }
+      return true;
+    }
+
+    public void fillFrom(Source all) {
+      int from = 0;
+      int at = 0;
+      for (long left = gaps; left != 0; left &= left - 1) {
+        int gap = Long.numberOfTrailingZeros(left) * Memory.PAGE_BYTES;
+        all.copy(from, into, at, gap - from);
+        at += gap - from;
+        from = gap + Memory.PAGE_BYTES;
+      }
+      all.copy(from, into, at, into.length - at);
     }
   }
 

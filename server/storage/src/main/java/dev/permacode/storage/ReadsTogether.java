@@ -67,7 +67,7 @@ final class ReadsTogether {
       for (int i = 0; i < reads.size() && started.size() < KernelReads.MOST; i++) {
         Disk.Read read = reads.get(i);
         int skipped = (int) read.position() & (pool.alignment - 1);
-        int length = (skipped + read.into().length + pool.alignment - 1) & -pool.alignment;
+        int length = (skipped + read.length() + pool.alignment - 1) & -pool.alignment;
         if (used + length <= block.byteSize() && read.file() instanceof DirectReader file) {
           int descriptor = file.borrowDescriptor();
           started.add(new Started(i, file, used, skipped));
@@ -81,10 +81,12 @@ final class ReadsTogether {
     }
     for (int i = 0; i < lengths.length; i++) {
       Started each = started.get(i);
-      byte[] into = reads.get(each.index).into();
-      if (lengths[i] >= each.skipped + into.length) {
-        MemorySegment.copy(
-            block, ValueLayout.JAVA_BYTE, each.at + each.skipped, into, 0, into.length);
+      Disk.Read read = reads.get(each.index);
+      if (lengths[i] >= each.skipped + read.length()) {
+        long start = each.at + each.skipped;
+        read.fillFrom(
+            (from, into, at, length) ->
+                MemorySegment.copy(block, ValueLayout.JAVA_BYTE, start + from, into, at, length));
         done[each.index] = true;
       }
     }

@@ -6,6 +6,8 @@ import java.util.List;
 /** Bugs in how pages are read, from a cache or around it. */
 final class CachePlants {
   private static final String BYTES = "bytes 1";
+  private static final String GROUPED =
+      "test GroupedReadsTest eachPageHasItsOwnBytesAndOnesThatAreCutOffHaveNone";
 
   static final List<Plant> ALL =
       List.of(
@@ -69,6 +71,25 @@ final class CachePlants {
               "test PopularStringsTest anErasedStringLeavesAndNeverReturns",
               new Edit(
                   "storage.PopularStrings", "&& Arrays.binarySearch(barred, codes[key]) < 0", "")),
+          new Plant(
+              "a read that the kernel cut short counts as whole",
+              GROUPED,
+              new Edit(
+                  "storage.ReadsTogether",
+                  "lengths[i] >= each.skipped + read.length()",
+                  "lengths[i] >= 0")),
+          new Plant(
+              "a group's reads all get the bytes of its first",
+              GROUPED,
+              new Edit("storage.ReadsTogether", "each.at + each.skipped;", "each.skipped;")),
+          new Plant(
+              "a read of a group that failed is cached",
+              GROUPED,
+              new Edit("storage.cache.PageRead", "if (done[i]) {", "if (true) {")),
+          new Plant(
+              "a read leaves out the wrong pages",
+              GROUPED,
+              new Edit("storage.cache.PageRead", "last + 1, gaps)", "last + 1, gaps >> 1)")),
           new Plant(
               "verify reads the cache",
               BYTES,

@@ -154,11 +154,12 @@ public final class CachedFile implements Disk.File {
   }
 
   /** The read of these pages, of which the last may be short. Null if the disk can't have them. */
-  Disk.@Nullable Read readOf(long firstKey, long endKey) {
+  Disk.@Nullable Read readOf(long firstKey, long endKey, long gaps) {
     long end = Math.min(size, positionOf(endKey));
+    int length = (int) (end - positionOf(firstKey)) - Long.bitCount(gaps) * PAGE_BYTES;
     return unsyncedName != null || end <= positionOf(endKey - 1)
         ? null
-        : new Disk.Read(stored, positionOf(firstKey), new byte[(int) (end - positionOf(firstKey))]);
+        : new Disk.Read(stored, positionOf(firstKey), new byte[length], gaps);
   }
 
   private static PermacodeException cutShort() {

@@ -118,7 +118,7 @@ final class DiskTrial {
       int range = (int) Math.unsignedMultiplyHigh(draw, ranges.count());
       long first = ranges.firstKey(range);
       first += Math.floorMod(draw, Math.max(1, ranges.lastKey(range) + 1 - first - pages));
-      Disk.Read read = ranges.file(range).readOf(first, first + pages);
+      Disk.Read read = ranges.file(range).readOf(first, first + pages, 0);
       if (read == null) {
         failed.set(true);
         return;

@@ -37,10 +37,12 @@ final class PageRead {
    * reader of its pages learns why.
    */
   static void readAll(List<PageRead> reads, Disk disk, PageTable pages, Tier tier) {
+    // The gaps are worth their copying only while they push nothing out.
+    boolean keepsGaps = pages.room(Tier.ASKED) > pages.share(Tier.ASKED) + ReadPlan.MAX_PAGES;
     List<PageRead> needed = new ArrayList<>(reads.size());
     List<Disk.Read> atDisk = new ArrayList<>(reads.size());
     for (PageRead read : reads) {
-      Disk.Read its = read.isCached(pages, tier) ? null : read.atDisk();
+      Disk.Read its = read.isCached(pages, tier) ? null : read.atDisk(keepsGaps);
       if (its != null) {
         needed.add(read);
         atDisk.add(its);
@@ -49,7 +51,7 @@ final class PageRead {
     boolean[] done = disk.readTogether(atDisk);
     for (int i = 0; i < done.length; i++) {
       if (done[i]) {
-        needed.get(i).hold(atDisk.get(i).into(), pages);
+        needed.get(i).hold(atDisk.get(i));
       }
     }
   }
@@ -63,20 +65,23 @@ final class PageRead {
     return true;
   }
 
-  private Disk.@Nullable Read atDisk() {
-    return file.readOf(keys[0], keys[keys.length - 1] + 1);
+  private Disk.@Nullable Read atDisk(boolean keepsGaps) {
+    long last = keys[keys.length - 1];
+    long gaps = keepsGaps ? 0 : (1L << (last - keys[0])) - 1;
+    for (long key : keys) {
+      gaps &= ~(1L << (key - keys[0]));
+    }
+    return file.readOf(keys[0], last + 1, gaps);
   }
 
-  private void hold(byte[] all, PageTable pages) {
+  private void hold(Disk.Read done) {
+    byte[] all = done.into();
     int gapBytes = bytes() - keys.length * PAGE_BYTES;
-    if (gapBytes == 0) {
+    if (gapBytes == 0 || done.gaps() != 0) {
       held = all;
       return;
     }
-    // The gaps are worth their copying only while they push nothing out.
-    if (pages.room(Tier.ASKED) > pages.share(Tier.ASKED) + ReadPlan.MAX_PAGES) {
-      file.admit(keys[0], all, 0, all.length, Tier.SPARE);
-    }
+    file.admit(keys[0], all, 0, all.length, Tier.SPARE);
     held = new byte[all.length - gapBytes];
     for (int i = 0, at = 0; i < keys.length; i++, at += PAGE_BYTES) {
       System.arraycopy(all, offsetOf(keys[i]), held, at, Math.min(PAGE_BYTES, held.length - at));

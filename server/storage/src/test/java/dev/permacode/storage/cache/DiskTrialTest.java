@@ -43,7 +43,7 @@ class DiskTrialTest {
           public boolean[] readTogether(List<Read> reads) {
             for (Read read : reads) {
               long ofRead = 1_000_000_000 / readsASecond;
-              long ofBytes = 1000L * read.into().length / megabytesASecond;
+              long ofBytes = 1000L * read.length() / megabytesASecond;
               long nanos =
                   limitsShareTime
                       ? ofRead + ofBytes - 4_096_000 / megabytesASecond

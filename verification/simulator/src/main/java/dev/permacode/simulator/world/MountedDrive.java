@@ -175,12 +175,17 @@ final class MountedDrive implements Disk {
   /** The device has all of them before the first ends. Each may then fail by itself. */
   @Override
   public boolean[] readTogether(List<Read> reads) {
-    for (Read read : reads) {
+    List<byte[]> rooms = reads.stream().map(Read::roomForAll).toList();
+    for (byte[] room : rooms) {
       if (drive.device != null) {
-        started.put(read.into(), drive.device.transfer(read.into().length));
+        started.put(room, drive.device.transfer(room.length));
       }
     }
-    return Disk.super.readTogether(reads);
+    boolean[] done = new boolean[reads.size()];
+    for (int i = 0; i < done.length; i++) {
+      done[i] = reads.get(i).attempt(rooms.get(i));
+    }
+    return done;
   }
 
   @Override

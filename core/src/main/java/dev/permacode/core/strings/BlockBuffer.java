@@ -56,7 +56,13 @@ public final class BlockBuffer {
   void choose(BlockBuffer from, int[] chosen, int count) {
     items.clear();
     table = from.table;
-    items.addChosen(from.items, chosen, 0, count);
+    if (table == null) {
+      items.addChosen(from.items, chosen, 0, count);
+    } else {
+      items.extendEvenly(count, table.shapes[0].packedLength);
+      new EvenKeys(table, from.items.bytes(), 0, from.count())
+          .copyInSteps(chosen, 0, count, items.bytes(), 0);
+    }
   }
 
   /** It lasts until the buffer changes. */

@@ -61,17 +61,21 @@ record EvenKeys(Shapes table, byte[] block, int start, int count) {
   /** A block of the strings {@code chosen[from]} to {@code chosen[to - 1]}. */
   byte[] select(int[] chosen, int from, int to) {
     byte[] selected = Packer.emptyUniform(table, 0, to - from);
-    int stride = shape().packedLength;
-    int at = selected.length - PackedBlock.PADDING - (to - from) * stride;
+    int at = selected.length - PackedBlock.PADDING - (to - from) * shape().packedLength;
+    copyInSteps(chosen, from, to, selected, at);
+    return selected;
+  }
+
+  /** Puts those keys end to end. */
+  void copyInSteps(int[] chosen, int from, int to, byte[] into, int at) {
     for (int first = from; first < to; first += KEYS_AT_ONCE) {
       copy(
           chosen,
           first,
           Math.min(to, first + KEYS_AT_ONCE),
-          selected,
-          at + (first - from) * stride);
+          into,
+          at + (first - from) * shape().packedLength);
     }
-    return selected;
   }
 
   private void copy(int[] chosen, int from, int to, byte[] into, int at) {

@@ -91,14 +91,13 @@ public final class OpenBlock {
     return even;
   }
 
-  /** All of its strings as one block, if they fit and need no packing for that. */
+  /** All of its strings as one block, if they fit and have no labels. */
   public Optional<byte[]> packed() {
-    return Optional.ofNullable(even)
-        .filter(
-            it ->
-                it.count() <= PackedBlock.MAX_COUNT
-                    && it.count() * it.shape().length <= PackedBlock.TARGET_BYTES)
-        .map(EvenKeys::toBlock);
+    long bytes = even == null ? plain.totalBytes() : (long) count() * even.shape().length;
+    if (count() > PackedBlock.MAX_COUNT || bytes > PackedBlock.TARGET_BYTES || hasLabels()) {
+      return Optional.empty();
+    }
+    return Optional.of(even == null ? Packer.pack(plain) : even.toBlock());
   }
 
   /** Makes one string the only one of a list, and returns that. */

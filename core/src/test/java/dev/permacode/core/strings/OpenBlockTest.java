@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,7 +60,8 @@ class OpenBlockTest {
       assertThat(IntStream.range(0, added.size()).mapToObj(i -> sorted.text(distinct.ranks()[i])))
           .isEqualTo(added);
       assertThat(distinct.strings().packed().map(it -> Samples.toList(PackedBlock.unpack(it))))
-          .isEqualTo(Optional.of(Samples.toList(sorted)).filter(it -> !prefixes.contains("b")));
+          .contains(Samples.toList(sorted));
+      assertThat(distinct.strings().even() == null).isEqualTo(prefixes.contains("b"));
     }
   }
 

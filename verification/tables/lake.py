@@ -24,7 +24,7 @@ class Lake:
         self.folder = folder
         self.port = port
         self.catalog = shared
-        self.workers: list[subprocess.Popen[bytes]] = []
+        self.workers: list[subprocess.Popen[str]] = []
         catalog: dict[str, Any] = {
             "spark.sql.catalog.lake": "org.apache.iceberg.spark.SparkCatalog",
             "spark.sql.catalog.lake.cache-enabled": "false",
@@ -76,7 +76,9 @@ class Lake:
         log = self.folder / f"worker-{time.monotonic_ns()}.log"
         command = [PERMACODE, "worker", "--root", self.catalog.root, "--memory", "600m"]
         with log.open("w") as output:
-            worker = subprocess.Popen(command, env=self.environment, stdout=output, stderr=output)
+            worker = subprocess.Popen(
+                command, env=self.environment, text=True, stdout=output, stderr=output
+            )
         self.workers.append(worker)
         while "Taking the cluster's work" not in log.read_text():
             assert worker.poll() is None, f"It has ended. See {log}."

@@ -118,6 +118,7 @@ A page describes the product as it was when the page was written, so its names a
 - [The DuckDB plan that the benchmark runs](duckdb-plan.md)
 - [Making the hour faster](hourly-load.md)
 - [The nodes' share of the standard hour](node-hour.md)
+- [What a node spends on each key](node-keys.md)
 - [The first load](first-load.md)
 - [Export, decode, text and small files](other-inputs.md)
 - [What is left of the aged hours](aged-hours.md)

@@ -127,7 +127,7 @@ These are shares of a warm node's samples, before the changes below. No method h
 |---|---|
 | Small pieces with no table of shapes | The worker would unpack what the node no longer does, and send 37% more. That moves the cost out of the rig's sight |
 | Leaving files of 5 MB unmerged | It puts the same merges off until after any benchmark |
-| Planning no reads when all is cached | 2% of the samples, and a wrong guess costs a read for each hit |
+| Planning no reads when all is cached | 2% of the samples, and a wrong guess costs a read for each hit. [It was built later](node-keys.md#planning-reads) |
 | Telling the node how many writers to wait for | It changes the protocol. Their pieces come about 1 ms apart, so a gap of 10 ms tells as well |
 
 ## One machine is no faster

@@ -107,6 +107,18 @@ The shard's first fold read all 858 million strings, and took 145 s on one threa
 Mixed ids ran at a tenth of the size, with a tenth of the cache and the disk, after the searches took turns. Their hour took 16.7 s of the disk, and 25.9 s with no filters, against 15.4 and 21.7 s for UUIDs.
 A pinned encode took 1.7 and 1.8 reads a key. Their keys vary in length, so a search reads from the last offset that the slab's contents record, and not from the key itself. The smaller cache may add to the gap.
 
+## Stretch numbers as digits
+
+The level took a UUID from 18.6 bytes to 19.09, and the release had promised 19. An entry is 8.25 bits of fingerprint and a stretch's number, which took 14 bits though 8,760 stretches need 13.1.
+A slice now stores up to four numbers as the digits of one (`ValueGroups`), in 13.25 bits each after a year, and 15.67 in place of 16 after five. Just under a power of two it gains nothing.
+
+The rig shard's 16 slices were deleted, and the node rebuilt them: 2,411 MB against 2,495. **A UUID takes 18.99 bytes,** of which 2.84 are index, and every code of the next hours was checked. What the divisions add to a fold was not timed.
+
+| Weighed | Why not |
+|---|---|
+| Half as many slices | It saves a bit, but doubles false matches and the wait for a lost slice |
+| A shorter header for each page | Four bytes are 0.02 a string |
+
 ## What was not shown
 
 No real shard of over 2^32 strings was loaded or folded, since it would take 80 GB. `LevelOutlineTest` places strings past that rank in a real outline, and `HighRanksTest` finds strings there through a level and a young run, in a chain that repeats one slab.

@@ -120,7 +120,16 @@ Background work gets one turn after 128 of a load's reads, and a turn was 256 Ki
 I expected that to shorten [the scaled-down hours](dense-machines.md) beside background work, and it hardly did: 18.0 s before and after beside a merge, and 33.4 against 32.8 beside a repair.
 There, background reads get in whenever a node's few searches have none waiting. It stays, since a full-size node has twelve searches, and its queue is seldom empty.
 
+## Leaving out the gaps
+
+A read's bytes were copied to the heap with their gaps, again without them, and then to the cache. Now only the wanted pages leave the kernel's block, unless the cache has room to keep the gaps.
+
+A full-size shard's worst hour then took 3.15 core-seconds, as the median of seven on a busy EPYC with the disk capped. The first took 4.16, and the rest 3.0 to 3.4. **Its own gain is not known.**
+The build without it took 3.76 at the same time, but its trial of the disk chose another price: 121,000 reads and 0.72 GB, against 101,000 and 1.04. In other runs on that machine it took 3.3 to 4.8.
+In a profile, the kernel's reads are 30% of the hour and the searches 22%. Copying from the block is now 2%.
+
+`GroupedReadsTest` runs the cache on a real disk and looks at its bytes with no checksums, which would hide a wrong page behind a second read. It catches four planted bugs.
+
 ## Left
 
-- A read's bytes are copied to the heap with their gaps, and then to the cache. Copying is 12% of a shard's hour, and leaving out the gaps might save a third of that.
 - A node with no old level doesn't measure its disk, and takes its limits to be separate.

@@ -75,10 +75,11 @@ final class OwnPart implements LoadTask.Committer {
       Pipeline pipeline,
       Guard roots)
       throws IOException, InterruptedException {
-    List<Location> paths = pathsOf(request, roots);
+    List<WorkerRequest.OwnPath> own = meantHere(request, roots);
+    List<Location> paths = pathsOf(own, roots);
     try (FolderOutlet outlet = beginOutput(request, request.part(), paths, roots)) {
 
-      Selection files = selectionOf(request, paths, roots);
+      Selection files = selectionOf(request, own, paths);
       Coding coding =
           new Coding(
               outlet == null ? files : outlet.asReader(files),
@@ -102,13 +103,15 @@ final class OwnPart implements LoadTask.Committer {
   }
 
   static WorkerReply noteFailure(WorkerRequest.ReadOwn request, Guard roots) throws IOException {
-    try (var _ = beginOutput(request, Part.UNKNOWN, pathsOf(request, roots), roots)) {
+    List<Location> paths = pathsOf(meantHere(request, roots), roots);
+    try (var _ = beginOutput(request, Part.UNKNOWN, paths, roots)) {
       return new WorkerReply.Done();
     }
   }
 
   static WorkerReply choose(WorkerRequest.ReadOwn request, Guard roots) throws IOException {
-    List<Location> paths = pathsOf(request, roots);
+    List<WorkerRequest.OwnPath> own = meantHere(request, roots);
+    List<Location> paths = pathsOf(own, roots);
     Set<String> folders = new TreeSet<>();
     boolean isReplay = false;
     WorkerRequest.OwnOutput output = request.output();
@@ -118,14 +121,14 @@ final class OwnPart implements LoadTask.Committer {
       boolean hasFinished = hasFinished(out, output.request());
       if (hasFinished || output.request().revision().number() > 1) {
         List<InputFile> files =
-            selectionOf(request, paths, roots).readBy(writer).valuesOrNone(request.part()).files();
+            selectionOf(request, own, paths).readBy(writer).valuesOrNone(request.part()).files();
         if (output.request().revision().number() > 1) {
           files.forEach(file -> folders.add(Manifest.folderOf(file.name())));
         }
         isReplay = hasFinished && Replays.hasAll(out, output.request(), files);
       }
     }
-    return new WorkerReply.Chosen(meantHere(request, roots), folders, isReplay);
+    return new WorkerReply.Chosen(own, folders, isReplay);
   }
 
   private static boolean hasFinished(Location out, OutputRequest request) {
@@ -137,9 +140,10 @@ final class OwnPart implements LoadTask.Committer {
   }
 
   private static Selection selectionOf(
-      WorkerRequest.ReadOwn request, List<Location> paths, Guard roots) throws IOException {
+      WorkerRequest.ReadOwn request, List<WorkerRequest.OwnPath> own, List<Location> paths)
+      throws IOException {
     return new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete())
-        .spelled(meantHere(request, roots).stream().map(WorkerRequest.OwnPath::given).toList())
+        .spelled(own.stream().map(WorkerRequest.OwnPath::given).toList())
         .expanded();
   }
 
@@ -154,9 +158,8 @@ final class OwnPart implements LoadTask.Committer {
     return paths;
   }
 
-  private static List<Location> pathsOf(WorkerRequest.ReadOwn request, Guard roots)
-      throws IOException {
-    return meantHere(request, roots).stream().map(path -> roots.locate(path.given())).toList();
+  private static List<Location> pathsOf(List<WorkerRequest.OwnPath> own, Guard roots) {
+    return own.stream().map(path -> roots.locate(path.given())).toList();
   }
 
   private static @Nullable FolderOutlet beginOutput(

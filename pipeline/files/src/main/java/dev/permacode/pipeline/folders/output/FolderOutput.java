@@ -24,8 +24,6 @@ import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -56,9 +54,6 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class FolderOutput implements Output {
-  /** A try that took longer was paused, and says nothing of how long its rivals need. */
-  private static final Duration LONGEST_TURN = Duration.ofSeconds(2);
-
   private final FolderOutlet outlet;
   private final OutputRequest request;
   private final LogWriter writer;
@@ -337,12 +332,8 @@ final class FolderOutput implements Output {
       if (!isStale(change) && append(change, keepsEarlierFiles(change, beforeDrafts))) {
         return;
       }
-      // All parts of a load are released at one moment, and must take turns. Only those that have
-      // yet to publish count, or the last few would sleep the longest with nobody in their way.
-      long unpublished = change.notesOfOtherParts().map(Note::part).distinct().count();
-      long rivals = Math.min((1L << Math.min(losses, 20)) - 1, Math.max(1, unpublished));
-      Duration attempt = Collections.min(List.of(outlet.scheduler.since(startNanos), LONGEST_TURN));
-      outlet.scheduler.sleep(outlet.scheduler.randomUpTo(attempt.multipliedBy(rivals)));
+      new Turn(outlet.scheduler, change.folder, request)
+          .await(losses, outlet.scheduler.since(startNanos));
     }
   }
 

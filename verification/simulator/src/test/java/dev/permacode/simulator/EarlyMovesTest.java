@@ -86,6 +86,17 @@ class EarlyMovesTest {
     assertThat(strikesForAShortPause()).isZero();
   }
 
+  @Test
+  void aNodeThatIsLateTwiceRunningIsAvoidedForAWhile() {
+    start(WITH_RELAYS);
+    assertThat(strikesForAShortPause()).isEqualTo(1);
+    assertThat(hour().strikes).as("after one pause").isZero();
+    for (int i = 0; i < 2; i++) {
+      assertThat(strikesForAShortPause()).isEqualTo(1);
+    }
+    assertThat(IntStream.range(0, 6).mapToLong(_ -> hour().strikes)).startsWith(1L).endsWith(0L);
+  }
+
   /** A node's cache holds all of its dictionaries. */
   private void outgrowTheCaches() {
     Random random = new Random(1);

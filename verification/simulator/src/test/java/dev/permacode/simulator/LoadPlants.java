@@ -21,6 +21,10 @@ final class LoadPlants {
               "test EarlyMovesTest aShortPauseMovesWorkOnlyToWarmStandIns",
               new Edit("server.leader.EarlyMoves", "struck.add(node);", "")),
           new Plant(
+              "a node that was slow is never tried again",
+              "test EarlyMovesTest aNodeThatIsLateTwiceRunningIsAvoidedForAWhile",
+              new Edit("server.leader.SlowNodes", "FADING * old", "old")),
+          new Plant(
               "pieces that are searched together get each other's codes",
               "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",
               new Edit("server.replica.GroupSearch", "piece.from, end)", "0, end - piece.from)"),

@@ -2,10 +2,12 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.protocol.Reply.Pace;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.Strikes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +20,8 @@ import java.util.function.ToDoubleFunction;
  * little, so it is made once the node has been behind the others for as long as the move will take.
  * A wrong guess then at most doubles the delay. {@link Stragglers} judges all other cases.
  *
- * <p>Strikes can't cascade: no stand-in is judged, and at most an eighth of the nodes are avoided.
+ * <p>Strikes can't cascade: no node that has taken work over is judged, and at most an eighth of
+ * the nodes are avoided.
  */
 final class EarlyMoves {
   /** About what it takes to tell the writers, and for them to report again. */
@@ -29,8 +32,16 @@ final class EarlyMoves {
 
   private static final int NODES_PER_MOVE = 8;
 
+  /** What staging a shard's keys costs, as a share of searching for them. */
+  private static final double STAGING_PER_SEARCH = 0.3;
+
   private final Map<Integer, Long> nanosBehind = new HashMap<>();
-  private long nanosAtWork;
+  private final Strikes firstStrikes;
+
+  /** The stand-ins of nodes that the load has avoided from its start are judged like any other. */
+  EarlyMoves(Strikes firstStrikes) {
+    this.firstStrikes = firstStrikes;
+  }
 
   /**
    * One look at the nodes. Returns those that are to get a strike.
@@ -50,7 +61,6 @@ final class EarlyMoves {
     if (look.usualProgress == 0) {
       return List.of();
     }
-    nanosAtWork += step.toNanos();
 
     Map<Integer, Double> moveNanos = new TreeMap<>();
     for (int node : look.judged) {
@@ -87,29 +97,33 @@ final class EarlyMoves {
     final Map<Integer, List<Integer>> served = new TreeMap<>();
     final int nodes;
 
-    /** The servers that have only shards of their own. */
+    /** The servers that have taken over no shard during the load. */
     final List<Integer> judged;
 
     final double usualProgress;
     final double usualBusyNanos;
-    final boolean mostAreIdle;
+    final double usualKeysOfAShard;
+    final double usualNanosLeft;
 
     Look(Routing routing, Map<Integer, Pace> paces) {
       this.routing = routing;
       this.paces = paces;
       this.nodes = routing.layout().nodes().length;
-      List<Integer> standIns = new ArrayList<>();
+      Set<Integer> standIns = new HashSet<>();
+      Routing first = new Routing(routing.layout(), firstStrikes);
       for (int shard = 0; shard < routing.layout().spec().shards(); shard++) {
         int server = routing.serverOf(shard);
         served.computeIfAbsent(server, _ -> new ArrayList<>()).add(shard);
-        if (routing.isAvoided(server) || server != routing.layout().holdersOf(shard)[0]) {
+        if (routing.isAvoided(server) || server != first.serverOf(shard)) {
           standIns.add(server);
         }
       }
       this.judged = served.keySet().stream().filter(it -> !standIns.contains(it)).toList();
       this.usualProgress = median(served.keySet(), this::progress);
       this.usualBusyNanos = median(served.keySet(), it -> (double) of(it).searches().busyNanos());
-      this.mostAreIdle = median(served.keySet(), it -> of(it).searches().isIdle() ? 1 : 0) == 1;
+      this.usualKeysOfAShard =
+          median(served.keySet(), it -> (double) of(it).searches().total() / shardsOf(it));
+      this.usualNanosLeft = median(served.keySet(), this::nanosLeft);
     }
 
     Pace of(int node) {
@@ -128,15 +142,27 @@ final class EarlyMoves {
       return ((double) pace.searches().total() + searched + staged) / shardsOf(node);
     }
 
-    /** Whether it has work left, and at its pace so far needs longer for that than a move takes. */
+    /**
+     * At its own pace so far. Until it has searched a little, that is not known, and this is low.
+     */
+    private double nanosLeft(int node) {
+      Pace pace = of(node);
+      double done = (double) pace.searches().done();
+      double keys = Math.max((double) pace.searches().total(), usualKeysOfAShard * shardsOf(node));
+      double toStage = keys * Math.max(0, shardsOf(node) - pace.built()) / shardsOf(node);
+      double nanosAKey = (double) pace.searches().busyNanos() / (1 + Math.max(done, keys / 4));
+      return nanosAKey * (keys - done + STAGING_PER_SEARCH * toStage);
+    }
+
+    /** Whether it has work left, and needs so much longer for that than others that a move pays. */
     boolean isBehind(int node, double moveNanos) {
       Pace pace = of(node);
       double share = progress(node) / usualProgress;
-      double nanosLeft = (double) nanosAtWork * (1 / share - 1);
+      // Every writer must hear of a move, send again, and wait for a new search and staging.
+      double cost = moveNanos + 2 * (double) LEAST_DELAY.toNanos();
       return paces.containsKey(node)
           && (!pace.searches().isIdle() || pace.built() < shardsOf(node))
-          && (share < LEAST_SHARE
-              || (mostAreIdle && nanosLeft > moveNanos + (double) LEAST_DELAY.toNanos()));
+          && (share < LEAST_SHARE || nanosLeft(node) > 2 * usualNanosLeft + cost);
     }
 
     /** How many of the node's shards each other holder would get. */

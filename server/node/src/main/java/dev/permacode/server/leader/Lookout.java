@@ -6,6 +6,7 @@ import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply.Pace;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Attempt;
 import java.time.Duration;
@@ -31,6 +32,9 @@ final class Lookout implements Poll.Listener<Pace> {
   /** The longer the work has taken, the more a move costs, and the less a moment matters. */
   private static final int LOOKS_PER_AGE = 16;
 
+  /** On busy machines, answers through relays take two or three pauses. */
+  private static final int MOST_PAUSES_IN_A_STEP = 3;
+
   private static final Duration RELAYS_PATIENCE = Duration.ofMillis(75);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -41,6 +45,9 @@ final class Lookout implements Poll.Listener<Pace> {
   private final Attempt attempt;
   private final WriterRoster roster;
   private final Balancer balancer;
+  private final SlowNodes slowNodes;
+  private final Strikes firstStrikes;
+  private final Set<Integer> struck = new HashSet<>();
   private final BooleanSupplier isNeeded;
   private final Map<Integer, Pace> paces = new TreeMap<>();
   private final Set<Integer> answeredSinceLook = new HashSet<>();
@@ -53,11 +60,14 @@ final class Lookout implements Poll.Listener<Pace> {
       Attempt attempt,
       WriterRoster roster,
       Balancer balancer,
+      SlowNodes slowNodes,
       BooleanSupplier isNeeded) {
     this.office = office;
     this.attempt = attempt;
     this.roster = roster;
     this.balancer = balancer;
+    this.slowNodes = slowNodes;
+    this.firstStrikes = roster.strikes();
     this.isNeeded = isNeeded;
     this.quiet = new Deadline(office.scheduler, QUIET);
   }
@@ -82,12 +92,16 @@ final class Lookout implements Poll.Listener<Pace> {
 
   private void run() {
     long startNanos = office.scheduler.nanoTime();
-    EarlyMoves rule = new EarlyMoves();
+    long lookedNanos = startNanos;
+    EarlyMoves rule = new EarlyMoves(firstStrikes);
     try (Poll<Pace> poll = new Poll<>(office, new Signal(office.scheduler))) {
       for (Duration pause = LOOK_EVERY; ; ) {
         office.scheduler.sleep(pause);
         Topology topology = office.catalog.topology();
-        if (!isNeeded.getAsBoolean() || quiet.passed()) {
+        if (!isNeeded.getAsBoolean()) {
+          slowNodes.note(paces, struck);
+          return;
+        } else if (quiet.passed()) {
           return;
         }
         Routing routing = roster.routing(topology.layout(attempt.dictionary()));
@@ -95,13 +109,17 @@ final class Lookout implements Poll.Listener<Pace> {
             Arrays.stream(routing.layout().nodes()).filter(it -> !routing.isAvoided(it)).toArray();
         poll.collect(PATIENCE, this);
         poll.goRoundRelaysAfter(RELAYS_PATIENCE);
-        // Only looks that most nodes answer count as time, so the leader's pause blames no one.
+        // Only looks that most nodes answer count, so the leader's pause blames no one.
         if (2 * answeredSinceLook.size() > nodes.length) {
           answeredSinceLook.clear();
           if (paces.values().stream().noneMatch(Pace::isAllInMemory)) {
+            slowNodes.note(paces, struck);
             return;
           }
-          look(rule, routing, nodes, poll, pause);
+          Duration step = office.scheduler.since(lookedNanos);
+          lookedNanos = office.scheduler.nanoTime();
+          Duration longest = pause.multipliedBy(MOST_PAUSES_IN_A_STEP);
+          look(rule, routing, nodes, poll, Collections.min(List.of(step, longest)));
         }
         poll.ask(
             topology,
@@ -128,6 +146,7 @@ final class Lookout implements Poll.Listener<Pace> {
     for (int node : rule.judge(routing, paces, silent, excused, step)) {
       balancer.strike(node, routing, "It is behind, and other holders have its shards in memory.");
       balancer.turnAway(node);
+      struck.add(node);
     }
   }
 

@@ -71,7 +71,7 @@ final class Relays {
     return isSmall(topology) || (!suspicion(node).isZero() && suspects.size() <= 2 * fanOut);
   }
 
-  private boolean isSmall(Topology topology) {
+  boolean isSmall(Topology topology) {
     return topology.members().size() <= fanOut;
   }
 

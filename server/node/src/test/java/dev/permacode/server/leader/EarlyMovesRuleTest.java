@@ -29,6 +29,7 @@ class EarlyMovesRuleTest {
 
   private Routing routing = new Routing(ring(), Strikes.NONE);
   private IntPredicate isWarm = _ -> true;
+  private Strikes firstStrikes = Strikes.NONE;
   private long usualMillis = 300;
 
   private static Layout ring() {
@@ -77,13 +78,33 @@ class EarlyMovesRuleTest {
   }
 
   @Test
+  void theStandInOfANodeThatWasAvoidedFromTheStartIsMoved() {
+    routing = routing.striking(4);
+    firstStrikes = routing.strikes();
+    assertThat(movesAt(node -> node == 3 ? 0.125 : 1)).extracting(Move::node).containsExactly(3);
+  }
+
+  @Test
+  void aNodeThatHasOnlyItsStagingLeftKeepsItsWork() {
+    EarlyMoves rule = new EarlyMoves(firstStrikes);
+    Work searched = new Work(0, 0, STRINGS, 200_000_000, 0, 0);
+    Map<Integer, Pace> paces = new TreeMap<>();
+    IntStream.range(0, NODES)
+        .forEach(it -> paces.put(it, new Pace(searched, it == 5 ? 0 : 2, true)));
+    // However long all have waited for a slow writer.
+    for (int look = 0; look < 100; look++) {
+      assertThat(rule.judge(routing, paces, Set.of(), Set.of(), STEP)).isEmpty();
+    }
+  }
+
+  @Test
   void atMostAnEighthOfTheNodesAreAvoided() {
     assertThat(movesAt(node -> node % 4 == 0 ? 0.125 : 1)).hasSize(2);
   }
 
   /** Plays a load in which each node works at that share of the usual pace. */
   private List<Move> movesAt(IntToDoubleFunction speed) {
-    EarlyMoves rule = new EarlyMoves();
+    EarlyMoves rule = new EarlyMoves(firstStrikes);
     List<Move> moves = new ArrayList<>();
     for (long now = STEP.toMillis(); now < 10 * usualMillis; now += STEP.toMillis()) {
       Map<Integer, Pace> paces = new TreeMap<>();

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints the groups that {@code count} has counted, some thousands at a time. */
 final class GroupLines {
-  private static final int AT_ONCE = 1 << 14;
+  private static final int AT_ONCE = 1 << 16;
+  private static final int LINES_OF_A_TASK = 1 << 12;
 
   /** A name that is not text is given as it is printed. */
   record Row(
@@ -58,14 +59,27 @@ final class GroupLines {
   }
 
   private String linesOf(int[] groups) {
+    return String.join(
+        "",
+        IntStream.range(0, Math.ceilDiv(groups.length, LINES_OF_A_TASK))
+            .parallel()
+            .mapToObj(task -> linesOf(groups, task * LINES_OF_A_TASK))
+            .toList());
+  }
+
+  /** Two threads may both work out a label's text, which does no harm. */
+  private String linesOf(int[] groups, int from) {
     StringBuilder lines = new StringBuilder();
-    for (int group : groups) {
+    for (int at = from; at < Math.min(groups.length, from + LINES_OF_A_TASK); at++) {
+      int group = groups[at];
       for (int column = 0; column < texts.length; column++) {
         int number = labels.numberOf(group, column);
-        if (texts[column][number] == null) {
-          texts[column][number] = Terminal.lines(labels.of(group, column).toString());
+        String text = texts[column][number];
+        if (text == null) {
+          text = Terminal.lines(labels.of(group, column).toString());
+          texts[column][number] = text;
         }
-        lines.append(texts[column][number]).append('\t');
+        lines.append(text).append('\t');
       }
       lines.append(counts[group]).append('\n');
     }

@@ -2,6 +2,7 @@ package dev.permacode.formats;
 
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,19 @@ public interface Input extends TableFile {
   /** Reads each value's number, in batches that line up with those of {@link #readCodes}. */
   default Batches<int[]> readNumbers(int section, ValueNumbering numbering) {
     return numbering.applyTo(readValues(section));
+  }
+
+  /** The same for some of a Parquet file's rows, which begin and end with row groups. */
+  default Batches<int[]> readNumbers(RowGroups rows, ValueNumbering numbering) {
+    throw new UnsupportedOperationException("Only Parquet has row groups.");
+  }
+
+  /**
+   * The section's row groups, by their places in it, of which the dictionary pages alone show that
+   * no row has this number. Every entry of those pages is numbered.
+   */
+  default BitSet rowGroupsWithout(int section, ValueNumbering numbering, int number) {
+    return new BitSet();
   }
 
   /** The file again, with a new column for this one alone. */

@@ -167,12 +167,21 @@ public final class Partition implements Input {
       return Input.super.readNumbers(section, numbering);
     }
     sectionsBegun.incrementAndGet();
+    return repeatNumber(known.getAsLong(), numbering);
+  }
+
+  @Override
+  public Batches<int[]> readNumbers(RowGroups some, ValueNumbering numbering) {
+    return repeatNumber(some.rows(), numbering);
+  }
+
+  private Batches<int[]> repeatNumber(long times, ValueNumbering numbering) {
     Strings cell = new Strings();
     if (value != null) {
       cell.add(value, 0, value.length);
     }
     return new Batches<>() {
-      private long left = known.getAsLong();
+      private long left = times;
       private int[] numbers = {};
 
       @Override

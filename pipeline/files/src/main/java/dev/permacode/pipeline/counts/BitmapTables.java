@@ -2,6 +2,7 @@ package dev.permacode.pipeline.counts;
 
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.RowGroups;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.formats.parquet.BitmapTableWriter;
@@ -24,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parquet tables with a column of bitmaps, and the sections of them that a question needs. */
 public final class BitmapTables {
-  record Section(Column column, BitmapColumn cells, int index) {
+  record Section(Column column, BitmapColumn cells, RowGroups rows) {
     /** The sizes of its batches, which line up with those of its other columns. */
     int[] batches() {
-      long rows = cells.rows(index);
-      return LongStream.iterate(rows, left -> left > 0, left -> left - Batches.ROWS)
+      return LongStream.iterate(rows.rows(), left -> left > 0, left -> left - Batches.ROWS)
           .mapToInt(left -> (int) Math.min(left, Batches.ROWS))
           .toArray();
     }
@@ -79,13 +79,19 @@ public final class BitmapTables {
     var cells =
         new BitmapColumn(column.source(), Objects.requireNonNull(column.input().columnName()));
     return IntStream.range(0, column.input().sections())
-        .mapToObj(index -> new Section(column, cells, index))
+        .mapToObj(
+            index ->
+                cells.runsOf(
+                    index,
+                    cells.isOurs() ? filter.rowGroupsAllow(column.file(), index) : _ -> true))
+        .flatMap(List::stream)
+        .map(rows -> new Section(column, cells, rows))
         .filter(this::isNeeded)
         .toList();
   }
 
   private boolean isNeeded(Section section) {
-    try (RowFilter.Reader sets = filter.new Reader(section.column.file(), section.index)) {
+    try (RowFilter.Reader sets = filter.new Reader(section.column.file(), section.rows)) {
       for (int rows : section.batches()) {
         sets.advance(rows);
         if (sets.nextIn(0) < rows) {

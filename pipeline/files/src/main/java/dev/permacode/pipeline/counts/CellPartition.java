@@ -26,9 +26,6 @@ final class CellPartition {
   /** What a cell takes in memory beyond its bytes, while it waits for its turn. */
   static final int LEAST_BYTES = 24;
 
-  /** Small cells are sorted together in lots of about so many members, which fit a core's cache. */
-  private static final int MEMBERS_SORTED_AT_ONCE = 1 << 16;
-
   /** Its cells are all from one file. */
   record Piece(Supplier<byte[]> bytes, int cells, long weight, CellReader reader) {}
 
@@ -183,7 +180,7 @@ final class CellPartition {
         if (last < 0) {
           parts.add(
               taken.get(piece).reader.read(ByteBuffer.wrap(bytes[piece]).slice(start, length)));
-        } else if (small.size() >= MEMBERS_SORTED_AT_ONCE) {
+        } else if (small.isFull()) {
           parts.add(small.take());
         }
       }

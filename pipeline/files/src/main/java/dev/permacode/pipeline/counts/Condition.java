@@ -166,9 +166,10 @@ public record Condition(String column, String operator, List<String> values) {
             .flatMap(value -> Stream.ofNullable(synonyms.nameOfGroup(value)))
             .map(ByteBuffer::wrap)
             .collect(Collectors.toSet());
+    Predicate<byte[]> mayRespell = synonyms.testOfRespellings(typed);
     return name -> {
       boolean equal = wanted.contains(ByteBuffer.wrap(name));
-      if (!equal) {
+      if (!equal && mayRespell.test(name)) {
         typed.forEach(value -> synonyms.checkApart(name, value, option));
       }
       return equal;

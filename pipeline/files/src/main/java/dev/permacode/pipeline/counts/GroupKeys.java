@@ -2,6 +2,7 @@ package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.RowGroups;
 import dev.permacode.formats.ValueNumbering;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Vouching;
@@ -10,6 +11,7 @@ import dev.permacode.pipeline.dataset.InputFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -86,9 +88,17 @@ public final class GroupKeys {
     private int[][] numbers = {};
 
     Reader(InputFile file, int section) {
+      forEachColumn(file, (column, numbering) -> names.add(column, section, numbering));
+    }
+
+    Reader(InputFile file, RowGroups rows) {
+      forEachColumn(file, (column, numbering) -> names.add(column, rows, numbering));
+    }
+
+    private void forEachColumn(InputFile file, BiConsumer<Column, ValueNumbering> open) {
       for (int i = 0; i < columns.length; i++) {
         Column column = opened.of(file).get(positions[i]);
-        names.add(column, section, vouching(column).checking(columns[i]));
+        open.accept(column, vouching(column).checking(columns[i]));
       }
     }
 

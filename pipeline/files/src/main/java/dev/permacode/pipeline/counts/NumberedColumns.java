@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.formats.Batches;
+import dev.permacode.formats.RowGroups;
 import dev.permacode.formats.ValueNumbering;
 import dev.permacode.pipeline.columns.Column;
 import java.util.ArrayList;
@@ -15,6 +16,11 @@ final class NumberedColumns implements AutoCloseable {
   void add(Column column, int section, ValueNumbering numbering) {
     columns.add(column);
     readers.add(column.input().readNumbers(section, numbering));
+  }
+
+  void add(Column column, RowGroups rows, ValueNumbering numbering) {
+    columns.add(column);
+    readers.add(column.input().readNumbers(rows, numbering));
   }
 
   /** Each column's next batch, or null at the section's end. There must be a column. */

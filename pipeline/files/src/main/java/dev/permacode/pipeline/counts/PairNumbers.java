@@ -1,73 +1,141 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.PermacodeException;
-import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Numbers pairs of numbers from 0 as they are met. Finding one that is known takes no lock. */
+/**
+ * Numbers pairs of numbers from 0 as they are met. The second is that of a name in {@link Groups}.
+ * Finding a pair that is known takes no lock.
+ *
+ * <p>Each few neighbouring first numbers have a hash table of their own. Tables of bitmaps are in
+ * the order of their groups, so the one in use is in the processor's cache, and threads seldom want
+ * the same lock.
+ */
 final class PairNumbers {
   static final int MOST = 250_000_000;
 
-  private final long multiplier = ThreadLocalRandom.current().nextLong() | 1;
-  private long[] byNumber = new long[1];
-  private int count;
+  private static final int NEIGHBOURS = 16;
+  private static final int SECOND_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(Groups.MOST);
+  private static final int FIRST_SLOTS = 32;
 
-  /** Each slot is two entries: a pair plus one, which is set last, and its number. */
-  private volatile AtomicLongArray table = new AtomicLongArray(4096);
+  private final long multiplier = ThreadLocalRandom.current().nextLong() | 1;
+  private final AtomicInteger count = new AtomicInteger();
+
+  private volatile AtomicReferenceArray<@Nullable Table> tables = new AtomicReferenceArray<>(1);
 
   int numberOf(int first, int second) {
-    long pair = (long) first << Integer.SIZE | second;
-    AtomicLongArray slots = table;
-    int slot = slotOf(pair, slots);
-    return slots.get(slot) == pair + 1 ? (int) slots.get(slot + 1) : add(pair);
+    int index = first / NEIGHBOURS;
+    AtomicReferenceArray<@Nullable Table> all = tables;
+    Table known = index < all.length() ? all.get(index) : null;
+    Table table = known == null ? tableAt(index) : known;
+    AtomicLongArray slots = table.slots;
+    int key = ((first % NEIGHBOURS) << SECOND_BITS | second) + 1;
+    // Another thread may have filled an empty slot since.
+    long found = slots.get(slotOf(key, slots));
+    return keyIn(found) == key ? (int) found : table.add(key);
   }
 
-  /** The pair's own, or else an empty one. */
-  private int slotOf(long pair, AtomicLongArray slots) {
-    long hash = Long.reverseBytes(pair * multiplier) * multiplier;
-    int mask = slots.length() - 2;
-    for (int slot = (int) (hash >>> Integer.SIZE) & mask; ; slot = (slot + 2) & mask) {
+  private synchronized Table tableAt(int index) {
+    if (index >= tables.length()) {
+      AtomicReferenceArray<@Nullable Table> more = new AtomicReferenceArray<>(2 * index);
+      IntStream.range(0, tables.length()).forEach(it -> more.setPlain(it, tables.get(it)));
+      tables = more;
+    }
+    Table table = tables.get(index);
+    if (table == null) {
+      table = new Table(index * NEIGHBOURS);
+      tables.set(index, table);
+    }
+    return table;
+  }
+
+  /** The key's own, or else an empty one. */
+  private int slotOf(int key, AtomicLongArray slots) {
+    long hash = Long.reverseBytes(key * multiplier) * multiplier;
+    int mask = slots.length() - 1;
+    for (int slot = (int) (hash >>> Integer.SIZE) & mask; ; slot = (slot + 1) & mask) {
       long found = slots.get(slot);
-      if (found == 0 || found == pair + 1) {
+      if (found == 0 || keyIn(found) == key) {
         return slot;
       }
     }
   }
 
-  private synchronized int add(long pair) {
-    int slot = slotOf(pair, table);
-    if (table.get(slot) != 0) {
-      return (int) table.get(slot + 1);
+  private static int keyIn(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+
+  private final class Table {
+    private final int leastFirst;
+
+    /** Each is 0, or a pair's key above its number. */
+    volatile AtomicLongArray slots = new AtomicLongArray(FIRST_SLOTS);
+
+    private int used;
+
+    Table(int leastFirst) {
+      this.leastFirst = leastFirst;
     }
-    if (count == MOST) {
-      throw PermacodeException.invalid("There are over %,d groups. Check --by.".formatted(MOST));
-    }
-    byNumber = count < byNumber.length ? byNumber : Arrays.copyOf(byNumber, 2 * count);
-    byNumber[count] = pair;
-    if (4 * count >= table.length()) {
-      AtomicLongArray larger = new AtomicLongArray(2 * table.length());
-      for (int number = 0; number < count; number++) {
-        place(number, larger);
+
+    synchronized int add(int key) {
+      if (2 * used >= slots.length()) {
+        grow();
       }
-      table = larger;
+      int slot = slotOf(key, slots);
+      if (slots.get(slot) == 0) {
+        int number = count.getAndIncrement();
+        if (number >= MOST) {
+          throw PermacodeException.invalid(
+              "There are over %,d groups. Check --by.".formatted(MOST));
+        }
+        slots.setRelease(slot, (long) key << Integer.SIZE | number);
+        used++;
+      }
+      return (int) slots.get(slot);
     }
-    place(count, table);
-    return count++;
+
+    private void grow() {
+      AtomicLongArray larger = new AtomicLongArray(2 * slots.length());
+      for (int slot = 0; slot < slots.length(); slot++) {
+        long entry = slots.getPlain(slot);
+        if (entry != 0) {
+          larger.setPlain(slotOf(keyIn(entry), larger), entry);
+        }
+      }
+      slots = larger;
+    }
+
+    void listIn(long[] pairs) {
+      AtomicLongArray own = slots;
+      for (int slot = 0; slot < own.length(); slot++) {
+        long entry = own.getPlain(slot);
+        if (entry != 0) {
+          int pair = keyIn(entry) - 1;
+          long first = leastFirst + (pair >>> SECOND_BITS);
+          pairs[(int) entry] = first << Integer.SIZE | (pair & ((1 << SECOND_BITS) - 1));
+        }
+      }
+    }
   }
 
-  private void place(int number, AtomicLongArray slots) {
-    int slot = slotOf(byNumber[number], slots);
-    slots.setPlain(slot + 1, number);
-    slots.setRelease(slot, byNumber[number] + 1);
+  int count() {
+    return count.get();
   }
 
-  synchronized int count() {
-    return count;
-  }
-
-  /** By their numbers, with the first of each in the top half. There may be room after the last. */
-  synchronized long[] pairs() {
-    return byNumber;
+  /** By their numbers, with the first of each in the top half. No more may be added meanwhile. */
+  long[] pairs() {
+    long[] pairs = new long[count()];
+    IntStream.range(0, tables.length())
+        .parallel()
+        .boxed()
+        .<Table>flatMap(it -> Stream.ofNullable(tables.get(it)))
+        .forEach(it -> it.listIn(pairs));
+    return pairs;
   }
 }

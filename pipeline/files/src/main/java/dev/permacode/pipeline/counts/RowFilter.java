@@ -3,9 +3,12 @@ package dev.permacode.pipeline.counts;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Partition;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.RowGroups;
 import dev.permacode.pipeline.dataset.InputFile;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,15 +61,33 @@ final class RowFilter {
     return judges.get(condition).numberOf(cell, 0) == CellJudge.MET;
   }
 
-  /** Reads one section of a file. */
+  /**
+   * Whether each of a section's row groups may have a row of some set, by the folders and the
+   * dictionary pages. Those have every name, so the checks of spellings and types miss none.
+   */
+  IntPredicate rowGroupsAllow(InputFile file, int section) {
+    boolean[] byFolders = new boolean[judges.size()];
+    BitSet[] without = new BitSet[judges.size()];
+    for (int i = 0; i < without.length; i++) {
+      byFolders[i] = foldersAllow(file, i);
+      without[i] =
+          columns.of(file).get(i).input().rowGroupsWithout(section, judges.get(i), CellJudge.MET);
+    }
+    return group ->
+        Stream.of(conditionsOfSets)
+            .anyMatch(
+                set -> IntStream.of(set).allMatch(it -> byFolders[it] && !without[it].get(group)));
+  }
+
+  /** Reads some row groups of a file. */
   final class Reader implements AutoCloseable {
     private final NumberedColumns cells = new NumberedColumns();
     private int[][] verdicts = {};
     private int batch;
 
-    Reader(InputFile file, int section) {
+    Reader(InputFile file, RowGroups rows) {
       for (int i = 0; i < judges.size(); i++) {
-        cells.add(columns.of(file).get(i), section, judges.get(i));
+        cells.add(columns.of(file).get(i), rows, judges.get(i));
       }
     }
 

@@ -8,17 +8,21 @@ import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Times;
 import dev.permacode.formats.Utf8;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -216,6 +220,18 @@ public enum Synonyms {
 
   private boolean respells(byte @Nullable [] name) {
     return name != null && !Arrays.equals(nameOfGroup(name), name);
+  }
+
+  /** Passes each name that {@link #checkApart} may refuse beside one of these, at a cost of one. */
+  Predicate<byte[]> testOfRespellings(List<byte[]> names) {
+    Set<Optional<ByteBuffer>> meanings = new HashSet<>();
+    names.forEach(name -> KINDS.forEach(kind -> meanings.add(kind.meaningOf(name))));
+    return name ->
+        this == UNSAID && KINDS.stream().anyMatch(it -> meanings.contains(it.meaningOf(name)));
+  }
+
+  private Optional<ByteBuffer> meaningOf(byte[] name) {
+    return Optional.ofNullable(nameOfGroup(name)).map(ByteBuffer::wrap);
   }
 
   /** Refuses two names that differ, if they may be one group. */

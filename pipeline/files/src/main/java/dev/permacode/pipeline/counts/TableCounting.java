@@ -161,7 +161,8 @@ public final class TableCounting {
     if (one.count < other.count) {
       return countBoth(other, one);
     }
-    return (one.dwarfs(other) ? one.members.among(other.members) : one.members.and(other.members))
-        .count();
+    return one.dwarfs(other)
+        ? one.members.among(other.members).count()
+        : one.members.countShared(other.members);
   }
 }

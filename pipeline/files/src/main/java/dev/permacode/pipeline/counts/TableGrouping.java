@@ -111,10 +111,10 @@ public final class TableGrouping extends GroupedSets {
     Column column = section.column();
     CellDealer dealer =
         new CellDealer(partitions, spool, new CellsOf(column, keys.vouching(column)));
-    try (BitmapColumn.Cells cells = section.cells().read(section.index());
-        RowFilter.Reader sets = filter.new Reader(column.file(), section.index());
-        GroupKeys.Reader groups = keys.new Reader(column.file(), section.index())) {
-      long before = 0;
+    try (BitmapColumn.Cells cells = section.cells().read(section.rows().section());
+        RowFilter.Reader sets = filter.new Reader(column.file(), section.rows());
+        GroupKeys.Reader groups = keys.new Reader(column.file(), section.rows())) {
+      long before = section.rows().rowsBefore();
       for (int batch : section.batches()) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
@@ -132,7 +132,7 @@ public final class TableGrouping extends GroupedSets {
         }
         before += batch;
       }
-      rows.add(before);
+      rows.add(section.rows().rows());
     }
     dealer.dealAll();
   }

@@ -22,6 +22,9 @@ public final class Bitmap {
 
   static final int MOST_BYTES = 2_000_000_000;
 
+  /** Two lists with no more members between them are compared each with each. */
+  private static final int SHORT_LISTS = 24;
+
   int containers;
   long[] keys = new long[1];
   int[] counts = new int[1];
@@ -175,6 +178,42 @@ public final class Bitmap {
     long count = 0;
     for (int i = 0; i < containers; i++) {
       count += counts[i];
+    }
+    return count;
+  }
+
+  /** How many members both have. */
+  long countShared(Bitmap other) {
+    long count = 0;
+    for (int own = 0, theirs = 0; own < containers && theirs < other.containers; ) {
+      long difference = keys[own] - other.keys[theirs];
+      if (difference == 0) {
+        count += countShared(own, other, theirs);
+      }
+      // Each moves on unless it is ahead, with no branch to guess.
+      own += (int) ((difference - 1) >>> (Long.SIZE - 1));
+      theirs += (int) (~difference >>> (Long.SIZE - 1));
+    }
+    return count;
+  }
+
+  private int countShared(int own, Bitmap other, int theirs) {
+    if (counts[own] + other.counts[theirs] > SHORT_LISTS || !isList(own) || !other.isList(theirs)) {
+      Block block = Block.borrow();
+      Block second = Block.borrow();
+      block.add(this, own);
+      second.add(other, theirs);
+      block.combine(Combination.Operator.AND, second);
+      int count = block.countAndClear();
+      second.giveBack();
+      block.giveBack();
+      return count;
+    }
+    int count = 0;
+    for (int at = starts[own]; at < starts[own + 1]; at++) {
+      for (int next = other.starts[theirs]; next < other.starts[theirs + 1]; next++) {
+        count += data[at] == other.data[next] ? 1 : 0;
+      }
     }
     return count;
   }

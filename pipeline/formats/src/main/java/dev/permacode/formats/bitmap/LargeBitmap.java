@@ -100,9 +100,33 @@ public final class LargeBitmap {
   }
 
   public long count() {
-    return pieces != null
-        ? pieces.stream().mapToLong(Bitmap::count).sum()
-        : inRanges(BlockSource::count).stream().mapToLong(Long::longValue).sum();
+    if (pieces == null) {
+      return inRanges(BlockSource::count).stream().mapToLong(Long::longValue).sum();
+    }
+    long count = 0;
+    for (Bitmap piece : pieces) {
+      count += piece.count();
+    }
+    return count;
+  }
+
+  /**
+   * The count of {@link #and}, for two that are {@link #listed}. It looks only into the containers
+   * that both have, which among codes that are far apart are few.
+   */
+  public long countShared(LargeBitmap other) {
+    List<Bitmap> own = pieces();
+    List<Bitmap> theirs = other.pieces();
+    long count = 0;
+    for (int i = 0, j = 0; i < own.size() && j < theirs.size(); ) {
+      count += own.get(i).countShared(theirs.get(j));
+      if (Long.compareUnsigned(own.get(i).last(), theirs.get(j).last()) < 0) {
+        i++;
+      } else {
+        j++;
+      }
+    }
+    return count;
   }
 
   /** In rising order. */

@@ -11,15 +11,25 @@ import java.util.Arrays;
  * times as much as its members. It is for one thread.
  */
 public final class SmallCells {
-  /** A larger cell is quicker to merge by its containers. Nor can one so short have any of bits. */
-  private static final int MOST_BYTES = 2048;
+  /** A larger cell is quicker to merge by its containers, unless those are nearly empty. */
+  private static final int SMALL_BYTES = 2048;
+
+  private static final int MOST_BYTES = 16 << 20;
+  private static final int MEMBERS_OF_A_SPARSE_CONTAINER = 4;
+
+  /** So many members fit a core's cache while they are sorted. */
+  private static final int USUAL_LOT = 1 << 16;
+
+  private static final int LARGEST_LOT = 1 << 22;
 
   private long[] members = new long[1024];
   private int count;
+  private long least = Long.MAX_VALUE;
+  private long greatest;
 
   /**
-   * Takes a cell that is small, and in the very form that {@link BitmapFormat#writeCell} gives. Any
-   * other is left to {@link BitmapFormat#readCell}, which also judges damage.
+   * Takes a cell that is small or sparse, and in the very form that {@link BitmapFormat#writeCell}
+   * gives. Any other is left to {@link BitmapFormat#readCell}, which also judges damage.
    *
    * @return its greatest member, 0 if it has none, or -1 if it was not taken
    */
@@ -28,7 +38,8 @@ public final class SmallCells {
       return -1;
     }
     if (count + length / Character.BYTES > members.length) {
-      members = Arrays.copyOf(members, 2 * members.length);
+      members =
+          Arrays.copyOf(members, Math.max(2 * members.length, count + length / Character.BYTES));
     }
     int end = start + length;
     int at = start + Long.BYTES;
@@ -43,6 +54,9 @@ public final class SmallCells {
       int containers = Bytes.getInt(bytes, at + 2 * Integer.BYTES);
       int entry = at + 3 * Integer.BYTES;
       if (containers < 0 || containers > (end - entry) / Buckets.BYTES_A_CONTAINER) {
+        return -1;
+      }
+      if (length > SMALL_BYTES && !isSparse(bytes, entry, containers)) {
         return -1;
       }
       at = entry + containers * Buckets.BYTES_A_CONTAINER;
@@ -69,8 +83,34 @@ public final class SmallCells {
                 == DictionaryTag.NONE)) {
       return -1;
     }
+    if (next > count) {
+      least = Math.min(least, members[count]);
+      greatest = Math.max(greatest, last);
+    }
     count = next;
     return Math.max(0, last);
+  }
+
+  /** If so, none of its containers is of bits, as none of a small cell's can be. */
+  private static boolean isSparse(byte[] bytes, int entries, int containers) {
+    long members = 0;
+    int most = 0;
+    for (int container = 0; container < containers; container++) {
+      int count = (Bytes.getInt(bytes, entries + container * Integer.BYTES) >>> Character.SIZE) + 1;
+      members += count;
+      most = Math.max(most, count);
+    }
+    return most <= Bitmap.FULL_LENGTH
+        && members <= (long) MEMBERS_OF_A_SPARSE_CONTAINER * containers;
+  }
+
+  /**
+   * Whether to {@link #take} them now. Members that are far apart wait for more, since merging
+   * their bitmaps would cost several times as much as sorting them all at once.
+   */
+  public boolean isFull() {
+    long containers = (greatest - least) >> Bitmap.LOW_BITS;
+    return count >= Math.clamp(MEMBERS_OF_A_SPARSE_CONTAINER * containers, USUAL_LOT, LARGEST_LOT);
   }
 
   /** How many members have been gathered, with repeats. */
@@ -82,6 +122,8 @@ public final class SmallCells {
   public Bitmap take() {
     long[] taken = Arrays.copyOf(members, count);
     count = 0;
+    least = Long.MAX_VALUE;
+    greatest = 0;
     return Bitmap.of(taken);
   }
 }

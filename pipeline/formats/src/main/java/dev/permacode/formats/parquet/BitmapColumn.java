@@ -1,12 +1,15 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.formats.Columns;
+import dev.permacode.formats.RowGroups;
 import dev.permacode.formats.Source;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.Type;
@@ -19,10 +22,12 @@ public final class BitmapColumn {
   private final Source source;
   private final Footer.Column column;
   private final List<Section> sections;
+  private final boolean isOurs;
 
   public BitmapColumn(Source source, String name) {
     this.source = source;
     Footer footer = Footer.read(source);
+    isOurs = noteIn(footer, BitmapTableWriter.MADE_FROM_KEY).isPresent();
     column =
         find(source, footer, name)
             .orElseThrow(() -> Columns.missing(source, footer.names(), name, "Check --column."));
@@ -85,21 +90,44 @@ public final class BitmapColumn {
 
   /** What a table of ours says of the outputs that it sums up. */
   public static Optional<String> madeFrom(Source source) {
-    return noteIn(source, BitmapTableWriter.MADE_FROM_KEY);
+    return noteIn(Footer.read(source), BitmapTableWriter.MADE_FROM_KEY);
   }
 
   /** Such as {@code 0/3}, for the first of a table's three files. */
   public static String part(Source source) {
-    return noteIn(source, BitmapTableWriter.PART_KEY).orElse("0/1");
+    return noteIn(Footer.read(source), BitmapTableWriter.PART_KEY).orElse("0/1");
   }
 
-  private static Optional<String> noteIn(Source source, String key) {
-    return Optional.ofNullable(
-        StoredSchemas.asMap(Footer.read(source).metadata().key_value_metadata).get(key));
+  private static Optional<String> noteIn(Footer footer, String key) {
+    return Optional.ofNullable(StoredSchemas.asMap(footer.metadata().key_value_metadata).get(key));
   }
 
   public long rows(int section) {
     return sections.get(section).chunks().stream().mapToLong(Section.Chunk::rows).sum();
+  }
+
+  /** The runs of the section's row groups that pass a test of their places in it. */
+  public List<RowGroups> runsOf(int section, IntPredicate isWanted) {
+    List<Section.Chunk> chunks = sections.get(section).chunks();
+    List<RowGroups> runs = new ArrayList<>();
+    long before = 0;
+    for (int from = 0, to = 0; from < chunks.size(); from = to) {
+      boolean wanted = isWanted.test(from);
+      long rows = 0;
+      while (to < chunks.size() && isWanted.test(to) == wanted) {
+        rows += chunks.get(to++).rows();
+      }
+      if (wanted) {
+        runs.add(new RowGroups(section, from, to, before, rows));
+      }
+      before += rows;
+    }
+    return runs;
+  }
+
+  /** Whether {@code bitmap} wrote it, so that a dictionary page has only names that rows have. */
+  public boolean isOurs() {
+    return isOurs;
   }
 
   public Cells read(int section) {

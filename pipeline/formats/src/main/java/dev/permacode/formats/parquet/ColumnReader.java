@@ -11,6 +11,7 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -137,13 +138,7 @@ final class ColumnReader implements AutoCloseable {
       if (rowsAfterPage > 0) {
         readPage();
       } else if (chunks.hasNext()) {
-        Section.Chunk chunk = chunks.next();
-        file.select(chunk.start(), chunk.length());
-        codec = chunk.codec();
-        allowedEncodings = chunk.encodings();
-        bounds = chunk.bounds();
-        rowsAfterPage = chunk.rows();
-        dictionary = null;
+        startChunk();
       } else {
         source.checkUnchanged();
         return false;
@@ -152,8 +147,42 @@ final class ColumnReader implements AutoCloseable {
     return true;
   }
 
-  private void readPage() {
-    PageHeader header = Thrift.read(new PageHeader(), file, "a page header");
+  private void startChunk() {
+    Section.Chunk chunk = chunks.next();
+    file.select(chunk.start(), chunk.length());
+    codec = chunk.codec();
+    allowedEncodings = chunk.encodings();
+    bounds = chunk.bounds();
+    rowsAfterPage = chunk.rows();
+    dictionary = null;
+  }
+
+  /**
+   * In place of {@link #run}: the entries of the next chunk's dictionary, or null unless all of its
+   * values are among them. It expands no other page.
+   */
+  @Nullable Values onlyEntriesOfNextChunk() {
+    rowsBefore += rowsAfterPage;
+    startChunk();
+    Values entries = null;
+    for (long left = rowsAfterPage; left > 0; ) {
+      PageHeader header = Thrift.read(new PageHeader(), file, "a page header");
+      Slice stored = takeChecked(header);
+      DataPageHeader data = header.data_page_header;
+      if (header.type == PageType.DICTIONARY_PAGE && dictionary == null) {
+        entries = Values.of(column, Encoding.PLAIN, readDictionary(header, stored), null);
+      } else if (header.type == PageType.DATA_PAGE
+          && data != null
+          && data.encoding == Encoding.RLE_DICTIONARY) {
+        left -= data.num_values;
+      } else {
+        return null;
+      }
+    }
+    return entries;
+  }
+
+  private Slice takeChecked(PageHeader header) {
     if (memory != null) {
       memory.reserve((long) header.compressed_page_size + header.uncompressed_page_size);
     }
@@ -162,6 +191,12 @@ final class ColumnReader implements AutoCloseable {
     if (hasChecksum && header.crc != Page.checksum(stored)) {
       throw BadData.damaged("a page fails its checksum");
     }
+    return stored;
+  }
+
+  private void readPage() {
+    PageHeader header = Thrift.read(new PageHeader(), file, "a page header");
+    Slice stored = takeChecked(header);
     int size = header.uncompressed_page_size;
     switch (header.type) {
       case DICTIONARY_PAGE -> readDictionary(header, stored);
@@ -178,7 +213,8 @@ final class ColumnReader implements AutoCloseable {
     return part;
   }
 
-  private void readDictionary(PageHeader header, Slice stored) {
+  /** Returns the page. */
+  private Slice readDictionary(PageHeader header, Slice stored) {
     int size = header.uncompressed_page_size;
     Slice page = Decompression.expand(codec, stored, size, dictionaryBuffer);
     if (codec == CompressionCodec.UNCOMPRESSED) {
@@ -189,9 +225,11 @@ final class ColumnReader implements AutoCloseable {
     }
     Values entries = Values.of(column, Encoding.PLAIN, page.fork(), null);
     dictionary =
-        Values.Dictionary.read(column, page, required(header.dictionary_page_header).num_values);
+        Values.Dictionary.read(
+            column, page.fork(), required(header.dictionary_page_header).num_values);
     entriesAreInBounds =
         bounds != null && !hasChecksum && bounds.holdFor(entries, dictionary.entries().length);
+    return page;
   }
 
   private void startPage(DataPageHeader header, Slice stored, int size) {

@@ -43,6 +43,22 @@ final class NumberBatches implements Batches<int[]> {
     return count == 0 ? null : count == ROWS ? numbers : Arrays.copyOf(numbers, count);
   }
 
+  /** In place of {@link #next}: whether its dictionary shows that no row has this number. */
+  boolean nextChunkLacks(int number) {
+    try {
+      Values entries = reader.onlyEntriesOfNextChunk();
+      Values.Dictionary all = reader.dictionary();
+      boolean lacks = entries != null && all != null;
+      for (int entry = 0; entries != null && all != null && entry < all.entries().length; entry++) {
+        entries.advance();
+        lacks &= numberOf(entries) != number;
+      }
+      return lacks;
+    } catch (BadData e) {
+      throw reader.failure(e, reader.rowsBefore());
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality") // Each chunk has its own, whatever is in it.
   private void followDictionary() {
     Values.Dictionary current = reader.dictionary();

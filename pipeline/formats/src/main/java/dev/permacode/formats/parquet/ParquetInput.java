@@ -6,8 +6,10 @@ import dev.permacode.formats.Batches;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.RowGroups;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.ValueNumbering;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.parquet.format.SchemaElement;
@@ -93,6 +95,27 @@ final class ParquetInput extends ParquetRows implements Input {
   @Override
   public Batches<int[]> readNumbers(int section, ValueNumbering numbering) {
     return new NumberBatches(reader(section, false), text, numbering);
+  }
+
+  @Override
+  public Batches<int[]> readNumbers(RowGroups some, ValueNumbering numbering) {
+    Section whole = sections.get(some.section());
+    Section part =
+        new Section(
+            whole.firstRow() + some.rowsBefore(), whole.chunks().subList(some.from(), some.to()));
+    return new NumberBatches(
+        new ColumnReader(source, column, part, _ -> {}, false), text, numbering);
+  }
+
+  @Override
+  public BitSet rowGroupsWithout(int section, ValueNumbering numbering, int number) {
+    BitSet without = new BitSet();
+    try (NumberBatches names = new NumberBatches(reader(section, false), text, numbering)) {
+      for (int group = 0; group < sections.get(section).chunks().size(); group++) {
+        without.set(group, names.nextChunkLacks(number));
+      }
+    }
+    return without;
   }
 
   private ColumnReader reader(int section, boolean takesTurns) {

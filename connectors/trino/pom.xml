@@ -48,6 +48,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.trino</groupId>
+      <artifactId>trino-hive</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.permacode</groupId>
       <artifactId>permacode-testkit</artifactId>
       <version>${project.version}</version>

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -424,6 +425,78 @@ final class BitmapTablesTest extends Workbench {
     cli.run("bitmap", write("tue.csv", "code\n3\n"), "--column=code", "--table", "--out=t")
         .failed(1, "other PATHs", "--overwrite");
     assertThat(count("t")).isEqualTo("2\n");
+  }
+
+  @Test
+  void aTableOfLostVersionsIsMarkedAfreshOnceItsCodesAreImported(TestCluster cluster)
+      throws Exception {
+    create(cluster, new Model());
+    run("backup", "--to", "backup").succeeded();
+    run("load", write("a.csv", "site,user\nx,ann\ny,bob\n"), "--column=user", "--out=coded/a")
+        .succeeded();
+    cli.run("bitmap", "coded/a", "--column=user_code", "--by=site", "--table", "--out=old")
+        .succeeded();
+    run("drop", "--confirm", dictionary).succeeded();
+    run("restore", "--from", "backup").succeeded();
+    run("mark", "old", "--assume-same", "--out=t/a").failed(1, "old");
+    run("import", "coded/a", "--column=user", "--code-column=user_code").succeeded();
+    run("resume").succeeded();
+    run("load", write("b.csv", "site,user\nx,ann\nx,eve\n"), "--column=user", "--out=coded/b")
+        .succeeded();
+    cli.run("bitmap", "coded/b", "--column=user_code", "--by=site", "--table", "--out=t/b")
+        .succeeded();
+    cli.run("count", "old", "t/b").failed(1, "histor");
+
+    run("mark", "old", "--assume-same", "--out=t/a").succeeded();
+    assertThat(count("t", "--by=site")).isEqualTo("x\t2\ny\t1\n");
+    assertThat(run("decode", "t/a", "--where=site=y", "--out", "-").succeeded().out())
+        .isEqualTo("bob\n");
+    create(cluster, new Model());
+    run("mark", "old", "--assume-same", "--out=other").failed(1, "different dictionaries");
+  }
+
+  @Test
+  void rowGroupsThatAreSkippedStillHaveTheirNamesJudged() throws Exception {
+    Random random = new Random(2);
+    StringBuilder text = new StringBuilder("campaign,country,code\n");
+    for (int row = 0; row < 300_000; row++) {
+      Event event =
+          new Event(
+              0,
+              1000 + random.nextInt(3000),
+              random.nextBoolean() ? "de" : "fr",
+              1 + 9_999_331L * random.nextInt(20_000));
+      events.add(event);
+      text.append(event.campaign + "," + event.country + "," + event.code + "\n");
+    }
+    text.append("3999,FR,1\n");
+    cli.run(
+            "bitmap",
+            write("rows.csv", text.toString()),
+            "--column=code",
+            "--by=campaign",
+            "--by=country",
+            "--as=country=bytes",
+            "--table",
+            "--out=t")
+        .succeeded();
+
+    assertThat(count("t", "--where=campaign in (1001, 2500, 2501, 3998)", "--by=campaign"))
+        .isEqualTo(
+            IntStream.of(1001, 2500, 2501, 3998)
+                .mapToObj(one -> one + "\t" + codes(it -> it.campaign == one).size() + "\n")
+                .collect(Collectors.joining()));
+    Set<Long> late = new HashSet<>(codes(it -> it.campaign > 3900 && it.country.equals("de")));
+    late.removeAll(codes(it -> it.campaign < 1100));
+    assertThat(
+            count(
+                "t",
+                "--set=a:campaign>3900",
+                "--set=a:country=de",
+                "--set=b:campaign<1100",
+                "--of=a - b"))
+        .isEqualTo(late.size() + "\n");
+    cli.run("count", "t", "--where=campaign=1001", "--where=country=fr").failed(1, "FR");
   }
 
   @Test

@@ -24,7 +24,7 @@ final class MarkCommand extends FileCommand {
   @Option(
       names = "--assume-same",
       description =
-          "Mark bitmaps, which have no values to check: you vouch that their codes are DICT's, as after an import.")
+          "Mark bitmaps or tables of them, which have no values to check: you vouch that their codes are DICT's, as after an import.")
   boolean assumeSame;
 
   record Report(String dictionary, long version, long rows, String mark) {}

@@ -109,12 +109,21 @@ class AssignChecks extends Checks {
             "INSERT INTO coded SELECT *, if(day = 1, $ID, null) FROM events",
             "INSERT INTO coded SELECT *, $ID FROM events LIMIT 5",
             "INSERT INTO coded SELECT * FROM (SELECT *, $ID FROM events) WHERE day = 1",
+            "INSERT INTO coded SELECT day, id, if(day = 1, code, null) FROM (SELECT *, $ID AS code FROM events)",
+            "INSERT INTO coded SELECT day, id, day FROM (SELECT *, $ID AS code FROM events)",
+            "INSERT INTO coded SELECT day, id, day FROM (SELECT day, id, code AS c FROM (SELECT *, $ID AS code FROM events))",
+            "INSERT INTO coded SELECT day div 0, id, code FROM (SELECT *, $ID AS code FROM events)",
             "INSERT INTO coded SELECT *, $ID FROM events WHERE $ID > 5",
             "INSERT INTO coded SELECT max(day), id, $ID FROM events GROUP BY id",
             "INSERT INTO coded SELECT *, (SELECT max($ID) FROM events) FROM events",
             "INSERT INTO coded SELECT *, $ID FROM events UNION ALL SELECT *, 1 FROM events")) {
       assertThatThrownBy(() -> run(misplaced), misplaced).hasStackTraceContaining("whole column");
     }
+    assertThatThrownBy(
+            () ->
+                run(
+                    "CREATE TABLE IF NOT EXISTS coded USING parquet AS SELECT *, $ID AS id_code FROM events"))
+        .hasStackTraceContaining("Leave that out");
     assertThatThrownBy(() -> run("INSERT INTO coded SELECT id, $ID FROM events"))
         .hasMessageContaining("columns");
     assertThatThrownBy(

@@ -9,7 +9,9 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
+import dev.permacode.testkit.RandomCounts;
 import dev.permacode.testkit.TestCluster;
+import io.trino.plugin.hive.HivePlugin;
 import io.trino.testing.MaterializedRow;
 import io.trino.testing.QueryRunner;
 import io.trino.testing.StandaloneQueryRunner;
@@ -98,6 +100,50 @@ final class DictionaryTablesTest {
 
   private long codeOf(String id) {
     return users.latest().encode(Strings.of(List.of(id))).get(0);
+  }
+
+  /** The questions are those that Spark, ClickHouse and the command get. */
+  @Test
+  void randomQuestionsAboutParquetTablesGetTheAnswersOfTheStrings(@TempDir Path folder)
+      throws Exception {
+    create("visitor", "--as", "bytes");
+    Cli cli = cluster.cli(folder);
+    RandomCounts counts =
+        new RandomCounts(folder, "visitor", (_, words) -> cli.run(words).succeeded().out());
+    trino.installPlugin(new HivePlugin());
+    trino.createCatalog(
+        "lake",
+        "hive",
+        Map.of(
+            "hive.metastore", "file",
+            "hive.metastore.catalog.dir", "local:///metastore",
+            "hive.recursive-directories", "true",
+            "fs.local.enabled", "true",
+            "local.location", folder.toString()));
+    trino.execute("CREATE SCHEMA lake.db");
+    trino.execute(
+        """
+        CREATE TABLE lake.db.tables (day varchar, campaign varchar, site varchar, bitmap varbinary)
+        WITH (format = 'PARQUET', external_location = 'local:///tables')
+        """);
+    String table =
+        "(SELECT CAST(day AS int) day, CAST(campaign AS int) campaign, CAST(site AS int) site, bitmap FROM lake.db.tables)";
+
+    counts.check(
+        question ->
+            trino.execute(question.inSql(table)).getMaterializedRows().stream()
+                .map(row -> row.getField(0) + "\t" + row.getField(1))
+                .toList());
+
+    Page page = Page.read("docs/sql.md").replacing("FROM tables", "FROM lake.db.tables");
+    assertThat(rows(page.section("Large groups").examples("sql").get(1)))
+        .isEqualTo(
+            cli.run("count", "tables", "--by", "campaign")
+                .succeeded()
+                .out()
+                .lines()
+                .map(line -> "[" + line.replace("\t", ", ") + "]")
+                .toList());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.permacode.spark.plan;
 
+import dev.permacode.core.PermacodeException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,15 +12,19 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.ResolvedHint;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.types.Metadata;
 
@@ -70,6 +75,8 @@ public final class AssigningWrite {
       path.add(node);
       if (node instanceof Project
           && columnsOf(node).stream().filter(AssigningWrite::assigns).count() == all) {
+        refuseIfItMayBeSkipped(plan);
+        refuseUnlessCodesArePassedOn(path);
         return Optional.of(new AssigningWrite(plan, path));
       }
       node = sourceOf(node);
@@ -77,12 +84,74 @@ public final class AssigningWrite {
     throw Assignment.misplaced();
   }
 
+  /** Each kind of command has its own name for IF NOT EXISTS. */
+  private static void refuseIfItMayBeSkipped(LogicalPlan write) {
+    if (partOf(write, "ignoreIfExists", boolean.class).orElse(false)
+        || partOf(write, "ifPartitionNotExists", boolean.class).orElse(false)
+        || partOf(write, "mode", SaveMode.class).equals(Optional.of(SaveMode.Ignore))) {
+      throw PermacodeException.invalid(
+          Assignment.FUNCTION
+              + " gives out codes for good, and a statement with IF NOT EXISTS may write none of them. Leave that out.");
+    }
+  }
+
+  /**
+   * A SELECT over the assigning subquery may only choose and rename columns, and keep the codes.
+   */
+  private static void refuseUnlessCodesArePassedOn(List<LogicalPlan> path) {
+    for (int i = 0; i + 1 < path.size(); i++) {
+      if (path.get(i) instanceof Project select && isSubquery(path.get(i + 1))) {
+        List<Expression> kept =
+            columnsOf(select).stream()
+                .map(it -> it instanceof Alias alias ? alias.child() : it)
+                .toList();
+        if (!kept.stream().allMatch(Attribute.class::isInstance)
+            || !kept.stream()
+                .map(it -> ((Attribute) it).exprId())
+                .toList()
+                .containsAll(codesIn(path.subList(i + 1, path.size())))) {
+          throw Assignment.misplaced();
+        }
+      }
+    }
+  }
+
+  private static boolean isSubquery(LogicalPlan node) {
+    return node instanceof SubqueryAlias
+        || (node instanceof ResolvedHint && isSubquery(sourceOf(node)));
+  }
+
+  /** The assigned columns, as the first of the nodes gives them. */
+  private static List<ExprId> codesIn(List<LogicalPlan> path) {
+    List<ExprId> codes = List.of();
+    for (int i = path.size() - 1; i >= 0; i--) {
+      if (path.get(i) instanceof Project select) {
+        List<ExprId> below = codes;
+        codes =
+            columnsOf(select).stream()
+                .filter(
+                    it ->
+                        assigns(it)
+                            || ((it instanceof Alias alias ? alias.child() : it)
+                                    instanceof Attribute column
+                                && below.contains(column.exprId())))
+                .map(it -> ((NamedExpression) it).exprId())
+                .toList();
+      }
+    }
+    return codes;
+  }
+
   /** Not every command has it among its children. */
   private static LogicalPlan queryOf(LogicalPlan write) {
+    return partOf(write, "query", LogicalPlan.class).orElse(write);
+  }
+
+  private static <T> Optional<T> partOf(LogicalPlan write, String name, Class<T> type) {
     return Stream.of(write.getClass().getMethods())
-            .anyMatch(it -> it.getName().equals("query") && it.getReturnType() == LogicalPlan.class)
-        ? Catalyst.get(write, "query")
-        : write;
+            .anyMatch(it -> it.getName().equals(name) && it.getReturnType() == type)
+        ? Optional.of(Catalyst.<T>get(write, name))
+        : Optional.empty();
   }
 
   private static LogicalPlan sourceOf(LogicalPlan node) {

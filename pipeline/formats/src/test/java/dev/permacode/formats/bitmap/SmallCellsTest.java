@@ -9,12 +9,33 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class SmallCellsTest {
+  @Test
+  void aLargeCellIsTakenOnlyIfItIsSparse() {
+    Random random = new Random(1);
+    SmallCells small = new SmallCells();
+    long[] sparse = random.longs(100_000, 0, 1L << 38).sorted().distinct().toArray();
+    // The last has one container of bits among many of one member.
+    long[] mixed =
+        LongStream.concat(LongStream.range(0, 5000), LongStream.range(1, 9000).map(it -> it << 16))
+            .toArray();
+    for (long[] members : List.of(random.longs(3000, 0, 1 << 20).toArray(), mixed)) {
+      byte[] cell = BitmapFormat.writeCell(Bitmap.of(members), 1);
+      assertThat(small.add(cell, 0, cell.length)).isNegative();
+    }
+    byte[] cell = BitmapFormat.writeCell(Bitmap.of(sparse.clone()), 1);
+    assertThat(small.add(cell, 0, cell.length)).isEqualTo(sparse[sparse.length - 1]);
+    assertThat(small.isFull()).isFalse();
+    assertThat(small.take().members().toArray()).isEqualTo(sparse);
+  }
+
   /** Whatever it takes, the full reader reads alike. */
   @Test
   void itTakesOurCellsAndNoDamagedOne(@TempDir Path folder) throws IOException {

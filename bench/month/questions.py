@@ -48,7 +48,9 @@ QUESTIONS = [
         f"select campaign, {{users}} n from {{rows}} where {WEEK}"
         " group by 1 order by n desc limit 10",
     ),
-    Question("by campaign", ["--by", "campaign"], "select campaign, {users} from {rows} group by 1"),
+    Question(
+        "by campaign", ["--by", "campaign"], "select campaign, {users} from {rows} group by 1"
+    ),
     Question(
         "by three",
         ["--where", WEEK, "--by", "campaign", "--by", "country", "--by", "dt"],

@@ -40,7 +40,7 @@ public final class RandomCounts {
   private record Event(List<Integer> cells, String user) {}
 
   public record Condition(int column, String operator, int value) {
-    boolean holdsFor(Event event) {
+    private boolean holdsFor(Event event) {
       return holdsFor(event.cells.get(column));
     }
 

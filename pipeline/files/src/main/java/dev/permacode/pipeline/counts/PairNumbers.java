@@ -117,7 +117,7 @@ final class PairNumbers {
         long entry = own.getPlain(slot);
         if (entry != 0) {
           int pair = keyIn(entry) - 1;
-          long first = leastFirst + (pair >>> SECOND_BITS);
+          long first = (long) leastFirst + (pair >>> SECOND_BITS);
           pairs[(int) entry] = first << Integer.SIZE | (pair & ((1 << SECOND_BITS) - 1));
         }
       }

@@ -202,14 +202,13 @@ public final class RestoreRun {
       feedNewHolders();
       long before = state.version();
       List<Unsent> page = pageAfter(before);
-      if (page.isEmpty()) {
-        pause(state);
-      }
+      // The leader holds its answer back while the nodes work, and that time counts as the pause.
+      Deadline next = new Deadline(scheduler, PAUSE);
       state = proceed(page);
       if (state.version() > before) {
         stalled.restart();
-      } else if (!page.isEmpty()) {
-        pause(state);
+      } else if (!state.waitingFor().isEmpty()) {
+        pause(state, next.left());
       }
     }
     return Summary.of(shardMap.spec, backup.head(), strings, bytes.get());
@@ -265,8 +264,8 @@ public final class RestoreRun {
     return all.subList(0, count);
   }
 
-  private void pause(Reply.Restoring state) {
-    if (scheduler.await(over, PAUSE)) {
+  private void pause(Reply.Restoring state, Duration time) {
+    if (scheduler.await(over, time)) {
       scheduler.join(over);
     } else if (stalled.passed()) {
       throw PermacodeException.unavailable(

@@ -202,13 +202,14 @@ public final class RestoreRun {
       feedNewHolders();
       long before = state.version();
       List<Unsent> page = pageAfter(before);
-      // The leader holds its answer back while the nodes work, and that time counts as the pause.
-      Deadline next = new Deadline(scheduler, PAUSE);
+      if (page.isEmpty()) {
+        pause(state);
+      }
       state = proceed(page);
       if (state.version() > before) {
         stalled.restart();
-      } else if (!state.waitingFor().isEmpty()) {
-        pause(state, next.left());
+      } else if (!page.isEmpty()) {
+        pause(state);
       }
     }
     return Summary.of(shardMap.spec, backup.head(), strings, bytes.get());
@@ -264,8 +265,8 @@ public final class RestoreRun {
     return all.subList(0, count);
   }
 
-  private void pause(Reply.Restoring state, Duration time) {
-    if (scheduler.await(over, time)) {
+  private void pause(Reply.Restoring state) {
+    if (scheduler.await(over, PAUSE)) {
       scheduler.join(over);
     } else if (stalled.passed()) {
       throw PermacodeException.unavailable(

@@ -14,11 +14,6 @@ final class Repairs {
   /** How often a repair that is stuck asks every node, and not only the shard's holders. */
   private static final Duration BETWEEN_WIDE_SEARCHES = Duration.ofSeconds(5);
 
-  /** In a restore, a shard's other holders finish their shares at about the same time. */
-  private static final Duration TO_WAIT_FOR_HOLDERS = Duration.ofSeconds(1);
-
-  private static final Duration LOOK_AGAIN = Duration.ofMillis(25);
-
   private final Shards shards;
   private final Predicate<ShardHolding> chosen;
   private final LongSupplier reserve;
@@ -27,7 +22,6 @@ final class Repairs {
   private volatile boolean fails;
   private volatile boolean lacksRoom;
   private boolean gainsByWideSearch;
-  private Deadline holdersDue;
 
   /** {@code reserve} is how many bytes they must leave free. */
   Repairs(Shards shards, Predicate<ShardHolding> chosen, LongSupplier reserve) {
@@ -35,10 +29,9 @@ final class Repairs {
     this.shards = shards;
     this.chosen = chosen;
     this.nextWideSearch = new Deadline(shards.machine.scheduler(), BETWEEN_WIDE_SEARCHES);
-    this.holdersDue = new Deadline(shards.machine.scheduler(), Duration.ZERO);
   }
 
-  /** Returns whether another is worth making at once. For one thread at a time. */
+  /** Returns whether it gained anything. For one thread at a time. */
   boolean pass() {
     boolean wide = gainsByWideSearch || (fails && nextWideSearch.passed());
     gainsByWideSearch = false;
@@ -47,7 +40,7 @@ final class Repairs {
       gainsByWideSearch = wide && gained && isDue();
       fails = false;
       lacksRoom = false;
-      return awaitHoldersUnless(gained);
+      return gained;
     } catch (PermacodeException e) {
       if (wide || !fails) {
         nextWideSearch.restart();
@@ -56,17 +49,6 @@ final class Repairs {
       lacksRoom = e.kind() == PermacodeException.Kind.DISK_FULL;
       throw e;
     }
-  }
-
-  /** Or the next pass would come only with the next pulse. */
-  private boolean awaitHoldersUnless(boolean gained) {
-    if (gained) {
-      holdersDue = new Deadline(shards.machine.scheduler(), TO_WAIT_FOR_HOLDERS);
-    } else if (shards.backup.isRestoring && !holdersDue.passed() && isDue()) {
-      shards.machine.scheduler().sleep(LOOK_AGAIN);
-      return true;
-    }
-    return gained;
   }
 
   private boolean isDue() {

@@ -1,5 +1,6 @@
 package dev.permacode.bench.dense;
 
+import dev.permacode.bench.BenchException;
 import dev.permacode.bench.lab.ForgedRestore;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.protocol.DictionarySpec;
@@ -32,10 +33,14 @@ final class ForgedYears {
   private final SampledCodes codes;
   private final ForgedRestore restore;
   private final DictionarySpec spec;
-  private final Map<Integer, CompletableFuture<Sorted>> lately = new LinkedHashMap<>();
+  private final Map<Segment, CompletableFuture<Strings>> lately = new LinkedHashMap<>();
 
-  /** A version's strings and their hashes, in the order of their codes. */
-  private record Sorted(Strings strings, long[] hashes) {}
+  /**
+   * By version, each id's shard. Nodes ask for a few shards at a time, and only those are spelled.
+   */
+  private final byte[][] shardsOfIds;
+
+  private record Segment(int version, int shard) {}
 
   /** The dictionary lends its seed and its shards. It is dropped, and restored with the past. */
   ForgedYears(Permacode client, String name, Past past, SampledCodes codes) {
@@ -43,29 +48,52 @@ final class ForgedYears {
     this.codes = codes;
     this.restore = new ForgedRestore(client, name);
     this.spec = restore.spec();
+    this.shardsOfIds = new byte[past.versions()][past.each()];
+    if (past.shards() > 1 << Byte.SIZE) {
+      throw new BenchException("A forged dictionary has at most 256 shards.");
+    }
   }
 
   void forge() {
     List<ForgedRestore.Segments> segments =
         IntStream.range(0, past.versions())
             .parallel()
-            .mapToObj(version -> restore.segmentsOf(sort(version).strings))
+            .mapToObj(version -> restore.segmentsOf(sortWhole(version)))
             .toList();
     restore.run(past.versions(), segments::get, this::supply);
   }
 
-  private Sorted sort(int version) {
+  /** A version's strings in the order of their codes. */
+  private Strings sortWhole(int version) {
     long first = (long) version * past.each();
     Strings spelled = past.spell(LongStream.range(first, first + past.each()).toArray());
     long[] hashes = spec.hash().ofAll(spelled);
     int[] rows = inOrder(hashes);
-    Sorted sorted = new Sorted(new Strings(), new long[rows.length]);
     for (int place = 0; place < rows.length; place++) {
-      sorted.strings.add(spelled, rows[place]);
-      sorted.hashes[place] = hashes[rows[place]];
+      shardsOfIds[version][place] = (byte) spec.shardOf(hashes[place]);
       codes.note(first + rows[place], place);
     }
-    return sorted;
+    return select(spelled, rows);
+  }
+
+  private Strings sort(Segment segment) {
+    byte[] shards = shardsOfIds[segment.version];
+    LongStream.Builder ids = LongStream.builder();
+    for (int row = 0; row < shards.length; row++) {
+      if (shards[row] == (byte) segment.shard) {
+        ids.add((long) segment.version * past.each() + row);
+      }
+    }
+    Strings spelled = past.spell(ids.build().toArray());
+    return select(spelled, inOrder(spec.hash().ofAll(spelled)));
+  }
+
+  private static Strings select(Strings all, int[] rows) {
+    Strings chosen = new Strings();
+    for (int row : rows) {
+      chosen.add(all, row);
+    }
+    return chosen;
   }
 
   /** Sorts by the hashes' top bits, and then settles the rare ties by the rest. */
@@ -91,31 +119,31 @@ final class ForgedYears {
     Strings block = new Strings();
     int version = (int) ((wanted.code() - 1) / past.each());
     int from = (int) ((wanted.code() - 1) % past.each());
-    int end = Math.min(past.versions(), version + Math.ceilDiv(STRINGS_PER_BLOCK, past.each()));
-    for (; version < end; version++, from = 0) {
-      Sorted sorted = sortedSoon(version).join();
-      for (int i = from; i < past.each() && block.count() < STRINGS_PER_BLOCK; i++) {
-        if (spec.shardOf(sorted.hashes[i]) == wanted.shard()) {
-          block.add(sorted.strings, i);
-        }
-      }
+    for (byte shard : shardsOfIds[version]) {
+      from -= Byte.toUnsignedInt(shard) < wanted.shard() ? 1 : 0;
+    }
+    for (; version < past.versions() && block.count() < STRINGS_PER_BLOCK; version++, from = 0) {
+      Strings sorted = sortedSoon(version, wanted.shard()).join();
+      block.addAll(
+          sorted, from, Math.min(sorted.count(), from + STRINGS_PER_BLOCK - block.count()));
     }
     return new NodeRequest.Supply(wanted.code(), 0, Packer.pack(block));
   }
 
-  private synchronized CompletableFuture<Sorted> sortedSoon(int version) {
+  private synchronized CompletableFuture<Strings> sortedSoon(int version, int shard) {
     int end = Math.min(past.versions(), version + VERSIONS_AHEAD);
-    CompletableFuture<Sorted> wanted = startSorting(version);
+    CompletableFuture<Strings> wanted = startSorting(new Segment(version, shard));
     for (int later = version + 1; later < end; later++) {
-      var _ = startSorting(later);
+      var _ = startSorting(new Segment(later, shard));
     }
-    while (lately.size() > Math.max(2 * VERSIONS_AHEAD, MOST_STRINGS_HELD / past.each())) {
+    long fitting = (long) MOST_STRINGS_HELD * past.shards() / past.each();
+    while (lately.size() > Math.max(2 * VERSIONS_AHEAD, fitting)) {
       lately.remove(lately.keySet().iterator().next());
     }
     return wanted;
   }
 
-  private CompletableFuture<Sorted> startSorting(int version) {
-    return lately.computeIfAbsent(version, it -> CompletableFuture.supplyAsync(() -> sort(it)));
+  private CompletableFuture<Strings> startSorting(Segment segment) {
+    return lately.computeIfAbsent(segment, it -> CompletableFuture.supplyAsync(() -> sort(it)));
   }
 }

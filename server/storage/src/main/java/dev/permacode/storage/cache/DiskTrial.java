@@ -71,10 +71,8 @@ final class DiskTrial {
             nanos -> {
               double sharing = Math.min(1, (nanos - ifSeparate) / (ifShared - ifSeparate));
               return sharing > 0 && ifShared > ifSeparate
-                  ? new ReadPrice(
-                      bytesPerRead,
-                      Math.min(bytesPerRead, (int) (bytesPerRead / sharing - PAGE_BYTES)))
-                  : new ReadPrice(bytesPerRead, bytesPerRead);
+                  ? new ReadPrice(bytesPerRead, (int) (bytesPerRead / sharing - PAGE_BYTES))
+                  : ReadPrice.ofSeparateLimits(bytesPerRead);
             });
   }
 

@@ -23,7 +23,7 @@ KINDS = {
     "steady": "as many; 60% were seen in the last day, 25% in the month; four days are replayed",
     "recent": "after a day of hours, 60% of a usual hour's are from that day, 25% from a month",
     "busy": "as worst, while a check of all files keeps every disk busy",
-    "merging": "as steady, while every node does a merge as large as the year's largest",
+    "merging": "as steady, while a node does a merge as large as the year's largest",
     "pinned": "no hour: scattered codes are decoded from disk, and their strings encoded",
 }
 

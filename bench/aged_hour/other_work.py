@@ -5,11 +5,13 @@ from collections.abc import Iterator
 
 from .cluster import Cluster
 from .loads import Loads
-from .processes import Process, run, wait_for
+from .processes import CantRun, Process, run, wait_for
 
 # Four packs of 170 MB, and one shard's whole index, in strings of 17.5 bytes.
 STRINGS_IN_LARGEST_MERGE = 50_000_000
 PACKS_IN_A_MERGE, REPLICAS = 8, 3
+# Each node waits for up to so many more, so that not all merge in one hour.
+MOST_LAG = 4
 
 
 @contextlib.contextmanager
@@ -25,21 +27,32 @@ def verifying(cluster: Cluster, loads: Loads) -> Iterator[None]:
 
 @contextlib.contextmanager
 def merging(cluster: Cluster, loads: Loads) -> Iterator[None]:
-    """Nodes choose when to merge, so a second dictionary is loaded until that is due."""
+    """Nodes choose when to merge, so a second dictionary is loaded until one begins."""
     o = cluster.options
     each = STRINGS_IN_LARGEST_MERGE * o.nodes // (o.shrink * REPLICAS * PACKS_IN_A_MERGE)
     cluster.cap_disks(False)
     loads.create("merged")
-    for cut in range(PACKS_IN_A_MERGE):
-        files = loads.generate_cut(cut, max(PACKS_IN_A_MERGE, loads.strings // each))
-        cluster.cap_disks(cut == PACKS_IN_A_MERGE - 1)
+    most = PACKS_IN_A_MERGE + MOST_LAG
+    for cut in range(most):
+        may_be_due = cut >= PACKS_IN_A_MERGE - 1
+        files = loads.generate_cut(cut, max(most, loads.strings // each))
+        cluster.cap_disks(may_be_due)
         loads.load_alone([files], into="merged")
-    wait_for(
-        "the merges to start", lambda: all(m.is_writing_a_pack() for m in cluster.machines), 60
-    )
+        if may_be_due and a_merge_begins(cluster):
+            break
+    else:
+        raise CantRun("No node began to merge.")
     yield
     cluster.cap_disks(False)
     run(o.permacode, "drop", "merged", "--confirm", "merged")
+
+
+def a_merge_begins(cluster: Cluster) -> bool:
+    try:
+        wait_for("a merge", lambda: any(m.is_writing_a_pack() for m in cluster.machines), 5)
+    except CantRun:
+        return False
+    return True
 
 
 OTHER_WORK = {"busy": verifying, "merging": merging}

@@ -61,7 +61,8 @@ final class LevelPlants {
           new Plant(
               "a trial of the disk counts though a load has disturbed it",
               "test TriedDiskTest aTrialBesideALoadsReadsSetsNoPrice",
-              new Edit("storage.cache.DiskTrial", "foreign * OWN_PER_FOREIGN <= count", "true")),
+              new Edit(
+                  "storage.cache.DiskTrial", "timing.foreign * OWN_PER_FOREIGN <= count", "true")),
           new Plant(
               "R4 a fold goes on without the entries of a bad slice",
               "test FoldTest aFoldMeetsBadSlices",

@@ -33,6 +33,13 @@ final class DiskTrial {
   /** A batch counts if other work adds at most one read or byte to so many. */
   private static final int OWN_PER_FOREIGN = 10;
 
+  /** Of one batch, during which other work came to so many more of its reads. */
+  private record Timing(Duration took, long foreign) {
+    boolean isLongEnough() {
+      return took.compareTo(LEAST_TIME) >= 0;
+    }
+  }
+
   private final Scheduler scheduler;
   private final Disk disk;
   private final DiskQueue queue;
@@ -79,24 +86,33 @@ final class DiskTrial {
   private Optional<Double> nanosPerRead(int pages) {
     long most = Math.min(MOST_BATCH, MOST_PASSES * ranges.pages() / pages);
     for (int count = FIRST_BATCH; count <= most && mayGoOn.getAsBoolean(); count *= 2) {
-      List<Operation> batch = batchOf(count, pages);
-      long reads = queue.reads() + count;
-      long bytes = queue.bytesRead() + (long) count * pages * PAGE_BYTES;
-      long start = scheduler.nanoTime();
-      queue.run(batch, Priority.LOAD);
-      Duration took = scheduler.since(start);
-      // Of the two, only the limit that these reads meet matters.
-      long foreign =
-          pages == 1 ? queue.reads() - reads : (queue.bytesRead() - bytes) / pages / PAGE_BYTES;
+      Timing timing = time(count, pages);
+      if (timing.isLongEnough()) {
+        // A busy processor or a pause can only slow a batch, so the quicker of two counts.
+        Timing again = time(count, pages);
+        timing = again.took.compareTo(timing.took) < 0 ? again : timing;
+      }
       if (failed.get()) {
         break;
-      } else if (took.compareTo(LEAST_TIME) >= 0) {
-        return foreign * OWN_PER_FOREIGN <= count
-            ? Optional.of((double) took.toNanos() / (double) (count + foreign))
+      } else if (timing.isLongEnough()) {
+        return timing.foreign * OWN_PER_FOREIGN <= count
+            ? Optional.of((double) timing.took.toNanos() / (double) (count + timing.foreign))
             : Optional.empty();
       }
     }
     return Optional.empty();
+  }
+
+  private Timing time(int count, int pages) {
+    List<Operation> batch = batchOf(count, pages);
+    long reads = queue.reads() + count;
+    long bytes = queue.bytesRead() + (long) count * pages * PAGE_BYTES;
+    long start = scheduler.nanoTime();
+    queue.run(batch, Priority.LOAD);
+    // Of the two, only the limit that these reads meet matters.
+    long foreign =
+        pages == 1 ? queue.reads() - reads : (queue.bytesRead() - bytes) / pages / PAGE_BYTES;
+    return new Timing(scheduler.since(start), foreign);
   }
 
   private List<Operation> batchOf(int count, int pages) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real cache and queue on a modelled disk, which charges for reads or for bytes. */
 class DiskTrialTest {
@@ -70,7 +71,19 @@ class DiskTrialTest {
     ReadPrice price = cache.triedPrice().orElseThrow();
     assertThat(price.bytesPerRead()).isCloseTo(megabytes * 1_000_000 / reads, withinPercentage(2));
     assertThat(price.longestGapBytes()).isGreaterThan(ReadPlan.MAX_BYTES);
-    assertThat(clock.since(start)).isLessThan(Duration.ofSeconds(12));
+    assertThat(clock.since(start)).isLessThan(Duration.ofSeconds(18));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 12_000, 16_500, 17_000, 24_000, 34_000})
+  void onePauseDoesNotChangeThePrice(int pausedRead) throws IOException {
+    Cache cache = cacheOn(7000, 70, 0, 1 << 30);
+    int[] reads = {0};
+    atEachRead = () -> clock.sleep(Duration.ofSeconds(reads[0]++ == pausedRead ? 1 : 0));
+    assertThat(cache.tryDisk(whole, () -> true)).isTrue();
+    ReadPrice price = cache.triedPrice().orElseThrow();
+    assertThat(price.bytesPerRead()).isCloseTo(10_000, withinPercentage(2));
+    assertThat(price.longestGapBytes()).isGreaterThan(ReadPlan.MAX_BYTES);
   }
 
   @Test

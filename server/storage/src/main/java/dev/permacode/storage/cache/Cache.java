@@ -146,7 +146,7 @@ public final class Cache {
       noteMiss();
     }
     List<PageRead> reads =
-        plan.reads(queue.price(), Math.min(mostPagesInARead(), batchPages() / 2));
+        plan.reads(queue.priceForALoad(), Math.min(mostPagesInARead(), batchPages() / 2));
     // More would push each other out before they were used.
     int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
     if (!forLookups || plan.count() <= room) {

@@ -1,5 +1,7 @@
 package dev.permacode.storage.cache;
 
+import static dev.permacode.core.env.Memory.PAGE_BYTES;
+
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.ReadPrice;
@@ -386,6 +388,25 @@ final class DiskQueue {
 
   synchronized ReadPrice price() {
     return triedPrice.orElseGet(() -> ReadPrice.ofSeparateLimits(rates.bytesPerOperation()));
+  }
+
+  /**
+   * Background work takes its turns in bytes, which leaves fewer for each of a load's reads. Only a
+   * tried price is exact enough to allow for that.
+   */
+  synchronized ReadPrice priceForALoad() {
+    long busy =
+        lanes.values().stream()
+            .skip(1)
+            .filter(lane -> lane.running > 0 || !lane.batches.isEmpty())
+            .count();
+    ReadPrice price = price();
+    if (busy == 0 || triedPrice.isEmpty()) {
+      return price;
+    }
+    long bytes =
+        price.bytesPerRead() * (MOST_PASSED_OVER - busy * READS_PER_TURN) / MOST_PASSED_OVER;
+    return new ReadPrice((int) Math.max(PAGE_BYTES, bytes), price.longestGapBytes());
   }
 
   /** No more than the disk ends in a moment, so that a group holds nothing up. */

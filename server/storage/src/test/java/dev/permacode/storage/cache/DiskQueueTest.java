@@ -180,6 +180,16 @@ class DiskQueueTest {
   }
 
   @Test
+  void aLoadLeavesBackgroundWorkItsShareOfTheBytes() {
+    queue.triedPrice = Optional.of(ReadPrice.ofSeparateLimits(12_800));
+    List<Integer> prices = new ArrayList<>();
+    Runnable ask = () -> prices.add(queue.priceForALoad().bytesPerRead());
+    queue.run(List.of(new Operation(1, ask)), Priority.LOAD);
+    queue.run(List.of(new Operation(1, ask)), Priority.UPKEEP);
+    assertThat(prices).containsExactly(12_800, 12_200);
+  }
+
+  @Test
   void nothingStarves() {
     scheduler.execute(() -> run('u', 100, Priority.UPKEEP));
     run('A', 1000, Priority.LOAD);

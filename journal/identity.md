@@ -43,6 +43,20 @@ A refused node could have kept trying, so that a planned move needs no second st
 the original's next restart. Under systemd it still could, until it was given a status that the unit does not retry ([voters.md](voters.md), which also ends the
 contest between a voter's copies).
 
+## A process that outlives its place
+
+The table says that nothing needs to tell a replaced disk from its predecessor. That assumed that one address leads to one process. [With names it need not](bugs/replaced-process-counts-as-a-replica.md), since connections outlive a name's move.
+
+| Option | |
+|---|---|
+| Requests name the folder's ticket | A replacement that starts on a snapshot has the same. |
+| A node that has missed pulses joins again before it answers | It rests on a clock, and the leader still can't tell the two apart. |
+| Look names up again, and close connections to old addresses | The same, and it leaves a window. |
+| **Each start is logged, with a random name for its process** | Chosen. It costs a log entry and a new topology at each start. |
+
+A request has its sender's revision, and a node catches up with that before it stages, rebases or proves anything. So the old process learns that another has its place before it can be counted, and no request needs a new field.
+It then joins again, and names an entry from after its own admission. If the leader's log has that, the other came later, and the old one exits. If not, the catalog has lost its admission in a restore, and admits it afresh.
+
 ## Draining
 
 `Mover` finished any move whose copy was complete, even to a node that had been drained since. `status` counts only held replicas, so it

@@ -9,17 +9,19 @@ public record StoredMember(
     @Tag(2) StoredAddress address,
     @Tag(3) String rack,
     @Tag(4) boolean draining,
-    @Tag(value = 5, since = 5) long ticket) {
+    @Tag(value = 5, since = 5) long ticket,
+    @Tag(value = 840, since = 6) long process) {
   public static StoredMember of(Member member) {
     return new StoredMember(
         member.id(),
         StoredAddress.of(member.address()),
         member.rack(),
         member.draining(),
-        member.ticket());
+        member.ticket(),
+        member.process());
   }
 
   public Member toMember() {
-    return new Member(id, address.toAddress(), rack, draining, ticket);
+    return new Member(id, address.toAddress(), rack, draining, ticket, process);
   }
 }

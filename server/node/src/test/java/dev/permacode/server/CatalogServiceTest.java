@@ -135,7 +135,14 @@ class CatalogServiceTest {
   private static Reply joinFromTheOriginal(CatalogService service, Address seed) {
     CatalogRequest.Join join =
         new CatalogRequest.Join(
-            0, new Address("joiner", 1), "", FormatLevel.newest(), List.of(seed), 0);
+            0,
+            new Address("joiner", 1),
+            "",
+            FormatLevel.newest(),
+            List.of(seed),
+            0,
+            0,
+            Optional.empty());
     return service.answer(new Envelope(1, Envelope.ANY_NODE, 0, join), join);
   }
 

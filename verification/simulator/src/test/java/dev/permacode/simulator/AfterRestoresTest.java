@@ -70,6 +70,8 @@ class AfterRestoresTest {
     List<Address> staging =
         IntStream.range(0, 3).mapToObj(node -> new Address("s" + node, 7000)).toList();
     for (int node : List.of(0, 2)) {
+      // Two nodes may by chance hold every shard.
+      backups.get(node).files().keySet().removeIf(name -> name.endsWith(".pack"));
       scene.cluster.addHost(staging.get(node), backups.get(node), staging);
     }
     scene.world.runFor(A_WHILE);

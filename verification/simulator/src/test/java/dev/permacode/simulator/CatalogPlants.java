@@ -70,6 +70,15 @@ final class CatalogPlants {
               "R10 a copy of a folder takes turns with the original",
               new Edit("server.leader.Admissions", "-> mustGiveWay(member, join)", "-> false")),
           new Plant(
+              "R10 a process that has been replaced answers for its node",
+              "test ReplacedProcessTest noLoadRestsOnTheOldProcess",
+              new Edit(
+                  "server.replica.Membership", "members.get(id()).process() == process", "true")),
+          new Plant(
+              "R10 a process that has been replaced takes its place back",
+              "test ReplacedProcessTest itExitsEvenIfTheLeaderReachesOnlyIt",
+              new Edit("server.leader.Admissions", "if (hasItsAdmission &&", "if (false &&")),
+          new Plant(
               "a late first Join ends a drain",
               new Edit("server.leader.Admissions", "requireStillAsking(join);", "")),
           new Plant(

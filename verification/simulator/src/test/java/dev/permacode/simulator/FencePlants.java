@@ -130,11 +130,11 @@ final class FencePlants {
               new Edit("consensus.VoterSurvey", "log -> !log.copied()", "_ -> true")),
           new Plant(
               "a fence is made in a record that a voter knows to be old",
-              "test RecordTest aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart",
+              "test RestoredWitnessTest aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart",
               new Edit("consensus.Absences", "!mark.at().reaches(it.recorded())", "false")),
           new Plant(
               "a voter forgets at a restart how far the witness was",
-              "test RecordTest aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart",
+              "test RestoredWitnessTest aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart",
               new Edit("consensus.LogPages", "page.recorded().index()", "Long.MAX_VALUE")),
           new Plant(
               "a load shows its base before the witness has that",

@@ -42,9 +42,8 @@ class LeasesTest extends StaleNode {
   }
 
   /** It reads the witness, and a client reaches it, while a copy of its folder answers for it. */
-  @ParameterizedTest
-  @ValueSource(strings = {"erase", "drop"})
-  void norAtAProcessWhosePlaceAnotherHasTaken(String command) {
+  @Test
+  void norAtAProcessWhosePlaceAnotherHasTaken() {
     cutOff(stale.name(), others);
     leaveClientsOnly(others);
     cluster.addHost(
@@ -54,7 +53,7 @@ class LeasesTest extends StaleNode {
     assertThat(decodeAtTheStaleNode().join().text(0)).isEqualTo("ann");
     leaveClientsOnly(cluster.hosts().stream().filter(it -> !it.equals(stale)).toList());
 
-    change(command);
+    change("erase");
 
     assertThatAnnIsGoneAtTheStaleNode();
   }

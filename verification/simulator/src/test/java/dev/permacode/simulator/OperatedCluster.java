@@ -16,6 +16,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -224,5 +225,9 @@ abstract class OperatedCluster extends ScriptedCluster {
             WitnessEntry.class, change.apply(recordIn(record).entry()), FormatLevel.newest()));
     files.keySet().removeIf(it -> it.equals(record) || it.startsWith(noId));
     return name;
+  }
+
+  static boolean is(byte[] request, Class<?> kind) {
+    return request[0] == Envelope.SERVICE && kind.isInstance(Envelope.decode(request).request());
   }
 }

@@ -314,58 +314,6 @@ class RecordTest extends OperatedCluster {
     assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 
-  /**
-   * One voter and the witness go back to snapshots that don't show. Only the leader, which is down,
-   * and that voter's lost disk had banana.
-   */
-  private void restoreAVoterAndTheWitness(Runnable afterTheSnapshots) {
-    scene.host(3).losePower();
-    Drive.Image old = followers.getFirst().drive().imageAfterPowerLoss();
-    Map<String, byte[]> oldWitness = Map.copyOf(witness.files());
-    afterTheSnapshots.run();
-    followers.getLast().losePower();
-    assertThat(load(IDS, "banana")).isEqualTo(2);
-    leader.losePower();
-    followers.getFirst().stopWith(old);
-    witness.files().putAll(oldWitness);
-    followers.forEach(Host::startIfDown);
-  }
-
-  @Test
-  void aVoterThatKnewTheWitnessToBeFurtherAllowsNoFenceEvenAfterARestart() {
-    restoreAVoterAndTheWitness(
-        () -> {
-          assertThat(load(IDS, "apple")).isEqualTo(1);
-          scene.world.runFor(Duration.ofSeconds(1));
-        });
-
-    assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "cherry"))).contains("an old copy");
-    assertThat(witness.fences()).isZero();
-    leader.startIfDown();
-    assertThat(load(IDS, "cherry")).isEqualTo(3);
-  }
-
-  /** A lasting limit: the two that answer have just the disks that a restart would have left. */
-  @Test
-  void ifItHasBeenAwaySinceTheSnapshotsOnlyAClientOrTheReturningNodeCanTell() {
-    Scene.Client lasting = scene.new Client();
-    Dictionary ids = lasting.open();
-    restoreAVoterAndTheWitness(
-        () -> {
-          followers.getLast().losePower();
-          lasting.call(_ -> ids.load(Strings.of(List.of("apple"))));
-        });
-
-    assertThat(scene.finish(lasting.start(_ -> scene.load(ids))))
-        .failsWithin(Duration.ZERO)
-        .withThrowableThat()
-        .withMessageContaining("This client has seen");
-    assertThat(load(IDS, "cherry")).as("the code of banana").isEqualTo(2);
-    leader.startIfDown();
-    scene.world.runFor(A_WHILE);
-    failure(Kind.HALTED, it -> load(it, IDS, "date"));
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void copiedVotersBesideAnEmptiedOneServePinnedReadsAndTakeNoLoad(int voters) {

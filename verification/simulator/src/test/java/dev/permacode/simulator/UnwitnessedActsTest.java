@@ -7,7 +7,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionaryInfo.State;
-import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
@@ -88,10 +87,6 @@ class UnwitnessedActsTest extends OperatedCluster {
     writer.kill();
     CatalogRequest.Report last = all(requests, CatalogRequest.Report.class).toList().getLast();
     return new CatalogRequest.Withdraw(last.writer(), last.phase(), "");
-  }
-
-  private static boolean is(byte[] request, Class<?> kind) {
-    return request[0] == Envelope.SERVICE && kind.isInstance(Envelope.decode(request).request());
   }
 
   @Test

@@ -34,8 +34,7 @@ final class Topologies {
 
   /** Nobody dials port 0. */
   private static Member nowhere(Member member) {
-    Address address = new Address(member.address().host(), 0);
-    return new Member(member.id(), address, member.rack(), member.draining(), member.ticket());
+    return member.at(new Address(member.address().host(), 0));
   }
 
   static Topology upgrade(Topology old, int level) {
@@ -58,7 +57,8 @@ final class Topologies {
     Optional<Member> occupant = old.memberAt(admit.address());
     int id = admit.node() >= 0 ? admit.node() : occupant.map(Member::id).orElse(members.size());
     if (id == members.size()) {
-      members.add(new Member(id, admit.address(), admit.rack(), false, admit.ticket()));
+      members.add(
+          new Member(id, admit.address(), admit.rack(), false, admit.ticket(), admit.process()));
     } else {
       // One id an address, so that no process is ever counted twice (R10).
       occupant.ifPresent(former -> members.set(former.id(), nowhere(former)));
@@ -67,15 +67,15 @@ final class Topologies {
       long ticket = admit.node() >= 0 ? before.ticket() : admit.ticket();
       boolean draining =
           before.draining() && (admit.node() >= 0 || (ticket != 0 && ticket == before.ticket()));
-      members.set(id, new Member(id, admit.address(), admit.rack(), draining, ticket));
+      members.set(
+          id, new Member(id, admit.address(), admit.rack(), draining, ticket, admit.process()));
     }
     return revise(old, members, old.layouts());
   }
 
   static Topology drain(Topology old, int node) {
-    Member member = old.member(node);
     List<Member> members = new ArrayList<>(old.members());
-    members.set(node, new Member(node, member.address(), member.rack(), true, member.ticket()));
+    members.set(node, old.member(node).drained());
     return revise(old, members, old.layouts());
   }
 

@@ -16,6 +16,7 @@ import dev.permacode.server.NodeOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +35,7 @@ class MembershipTest {
 
   private Membership startAndJoinAs(int id, long cluster) {
     Topology topology = new Topology(cluster, 1, List.of(), List.of(), FormatLevel.newest());
-    byte[] answer = Codec.encode(Reply.class, new Reply.Joined(id, topology, 0));
+    byte[] answer = Codec.encode(Reply.class, new Reply.Joined(id, topology, 0, Optional.empty()));
     Membership membership =
         new Membership(
             NodeOptions.defaults(ADDRESS, List.of(ADDRESS)),

@@ -40,6 +40,7 @@ final class ActsOnlyOnceWitnessed extends Check {
   /** A repair that ends after its shard has left has never counted, and its file may go. */
   private final Map<String, Layout> layoutOnceReadBack = new HashMap<>();
 
+  private final Set<String> beingReadBack = new HashSet<>();
   private final Map<String, Long> repairedAtNanos = new HashMap<>();
 
   /** A slow disk may finish a repair's file long after its last strings were fetched. */
@@ -48,6 +49,10 @@ final class ActsOnlyOnceWitnessed extends Check {
   private record Copied(String node, StagingId staging, int shard) {}
 
   private final Set<Copied> copies = new LinkedHashSet<>();
+
+  /** By the thread that has renamed the file, and has yet to sync its folder. */
+  private final Map<Object, String> namesToSync = new HashMap<>();
+
   private final Map<String, Layout> layoutOnceNamed = new HashMap<>();
 
   ActsOnlyOnceWitnessed(Cluster cluster, Ledger ledger) {
@@ -105,15 +110,21 @@ final class ActsOnlyOnceWitnessed extends Check {
         && isRepairing(process)) {
       begunByRepairs.add(process.name() + file);
     }
+    if (operation.equals("sync") && file.endsWith("directory")) {
+      noteSyncOfNames(process);
+    }
     if (operation.equals("rename") && file.contains(StoredFile.SUFFIX)) {
       String name =
           process.name() + file.substring(0, file.indexOf(StoredFile.SUFFIX)) + StoredFile.SUFFIX;
-      if (exists()) {
-        layoutOnceNamed.put(name, layout());
-      }
+      namesToSync.put(process.thread(), name);
       if (isRepairing(process)) {
-        noteLayoutFor(name);
-        cluster.world.after(TO_READ_BACK, () -> noteLayoutFor(name));
+        beingReadBack.add(name);
+        cluster.world.after(
+            TO_READ_BACK,
+            () -> {
+              beingReadBack.remove(name);
+              noteLayoutFor(name);
+            });
       } else if (begunByRepairs.contains(name + StoredFile.UNFINISHED)) {
         noteLayoutFor(name);
       }
@@ -157,6 +168,7 @@ final class ActsOnlyOnceWitnessed extends Check {
           Optional.ofNullable(layoutOnceReadBack.get(process.name() + file))
                   .filter(it -> !it.holds(before.member(), shard))
                   .isPresent()
+              || beingReadBack.contains(process.name() + file)
               || layout().holds(before.member(), shard)
               || after.holds(shard, version)
               || !before.holds(shard, version)
@@ -170,7 +182,7 @@ final class ActsOnlyOnceWitnessed extends Check {
     }
   }
 
-  /** A staged copy whose file got its name after the shard had left has never counted either. */
+  /** A staged copy whose name was synced after the shard had left has never counted either. */
   private boolean isLateCopy(
       SimProcess node, String file, int shard, Autopsy before, Autopsy after) {
     Layout then = layoutOnceNamed.get(node.name() + file);
@@ -180,6 +192,13 @@ final class ActsOnlyOnceWitnessed extends Check {
             .filter(it -> it.node().equals(node.name()) && it.shard() == shard)
             .map(Copied::staging)
             .anyMatch(it -> before.hasStaged(it, shard) && !after.hasStaged(it, shard));
+  }
+
+  private void noteSyncOfNames(SimProcess node) {
+    String name = namesToSync.remove(node.thread());
+    if (name != null && exists()) {
+      layoutOnceNamed.put(name, layout());
+    }
   }
 
   private boolean isRepairing(SimProcess node) {

@@ -1,0 +1,100 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node's name passes to another machine, while the old process and connections to it last. */
+class ReplacedProcessTest extends OperatedCluster {
+  private static final Strings PEOPLE =
+      Strings.of(IntStream.range(0, 200).mapToObj(row -> "id-" + row).toList());
+
+  private final Host old = scene.host(3);
+  private final Host leader;
+  private final List<Host> followers;
+
+  ReplacedProcessTest() {
+    super(new Scene(1, 4, 3, 8, 1 << 30, true));
+    load(IDS, "apple");
+    leader = cluster.leader().orElseThrow();
+    followers = cluster.hosts().subList(0, 3).stream().filter(it -> !it.equals(leader)).toList();
+  }
+
+  /** It is over before the old process would join again by itself. */
+  private Host replace(boolean withACopy) {
+    old.process().pause();
+    followers.forEach(it -> cluster.network.keepConnection(it.name(), old.address()));
+    Cluster.CLIENT_HOSTS.forEach(it -> cluster.network.keepConnection(it, old.address()));
+    Host replacement =
+        cluster.addHost(
+            old.address(), withACopy ? old.drive().imageAfterPowerLoss() : Drive.Image.EMPTY);
+    scene.world.runFor(Duration.ofSeconds(2));
+    assertThat(replacement.drive().packs()).isNotEmpty();
+    return replacement;
+  }
+
+  @Test
+  void noLoadRestsOnTheOldProcess() {
+    assertThatNoLoadRestsOnIt(false);
+  }
+
+  @Test
+  void norIfItsReplacementHasACopyOfItsFolder() {
+    assertThatNoLoadRestsOnIt(true);
+  }
+
+  @Test
+  void aReplacedVoterExitsSoLoadsGoOnWithoutTheLeader() {
+    Host voter = followers.getFirst();
+    voter.process().pause();
+    cluster.network.keepConnection(followers.getLast().name(), voter.address());
+    cluster.addHost(voter.address(), Drive.Image.EMPTY);
+    scene.world.runFor(Duration.ofSeconds(4));
+    leader.losePower();
+    voter.process().resume();
+
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    assertThat(scene.world.runUntil(voter::isRetired, Duration.ofSeconds(2))).isTrue();
+  }
+
+  private void assertThatNoLoadRestsOnIt(boolean withACopy) {
+    var _ = replace(withACopy);
+    // So that nothing but its own topology tells it.
+    cluster.network.setDetainer((request, _, _) -> is(request, CatalogRequest.Join.class));
+    leader.losePower();
+    old.process().resume();
+    scene.world.runFor(Duration.ofSeconds(2));
+
+    CompletableFuture<Long> size =
+        scene.new Client().start(it -> it.dictionary(IDS).load(PEOPLE).result().size());
+    scene.world.runFor(Duration.ofSeconds(5));
+    assertThat(size).isNotDone();
+
+    cluster.network.setDetainer((_, _, _) -> false);
+    assertThat(scene.finish(size)).isCompletedWithValue(201L);
+    assertThat(old.isRetired()).as("it has exited").isTrue();
+    followers.getFirst().stopWith(Drive.Image.EMPTY);
+    cluster.hosts().forEach(Host::startIfDown);
+    assertThat(call(it -> it.dictionary(IDS).at(2).find(PEOPLE)).array()).doesNotContain(0, -1);
+  }
+
+  @Test
+  void itExitsEvenIfTheLeaderReachesOnlyIt() {
+    Host replacement = replace(true);
+    leader.losePower();
+    old.process().resume();
+    scene.world.runFor(A_WHILE);
+
+    assertThat(old.isRetired()).isTrue();
+    assertThat(replacement.isRetired()).isFalse();
+  }
+}

@@ -60,13 +60,17 @@ class LeasesTest extends StaleNode {
 
   @Test
   void norUnderAnEarlierLeadersLease() {
-    isolateWithALease();
+    scene.world.runFor(Lease.LONGEST);
+    assertThat(decodeAtTheStaleNode()).isCompleted();
     Host leader = cluster.leader().orElseThrow();
+    cutOff(stale.name(), List.of(leader));
     leader.handOverLead();
-    assertThat(
-            scene.world.runUntil(
-                () -> cluster.leader().filter(it -> !it.equals(leader)).isPresent(), A_WHILE))
-        .isTrue();
+    // A new leader waits for a node that it has not heard, which would outlast the lease.
+    scene.world.runFor(Duration.ofMillis(1_500));
+    assertThat(cluster.leader().orElseThrow()).isNotIn(leader, stale);
+    cutOff(stale.name(), others);
+    cluster.witness.unmountOn(stale);
+    leaveClientsOnly(others);
 
     change("drop");
 

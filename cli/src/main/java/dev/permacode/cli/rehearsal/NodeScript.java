@@ -5,7 +5,7 @@ import dev.permacode.server.priority.ReadsFirst;
 import java.util.concurrent.Executor;
 
 /** What a node rehearses: first loads, and then hours from crowds of writers and from one. */
-record NodeScript(int rounds) implements Rehearsal.Script {
+record NodeScript(int rounds, Runnable connectToNeighbours) implements Rehearsal.Script {
   private static final int HANDSHAKES = 300;
 
   /**
@@ -23,6 +23,8 @@ record NodeScript(int rounds) implements Rehearsal.Script {
 
   @Override
   public void playEncore(MadeUpCluster cluster) {
+    // By now the others have started too.
+    connectToNeighbours.run();
     try (Hours last = new Hours(cluster, MadeUpIds.MIXED, 2)) {
       last.load(1, 1, 20_000);
       last.load(1, Hours.CROWD, 8_000);

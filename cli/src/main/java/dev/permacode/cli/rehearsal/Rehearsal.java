@@ -74,7 +74,7 @@ public final class Rehearsal implements AutoCloseable {
         LATEST_FOR_A_NODE,
         () -> node.unready().isEmpty() && isLarge(node.clusterSize(), node.storedBytes()),
         node::hasMetALoad,
-        new NodeScript(ROUNDS_OF_A_NODE));
+        new NodeScript(ROUNDS_OF_A_NODE, node::connectToNeighbours));
   }
 
   /** {@code status} may fail, and {@code hasWorked} says whether any job has come yet. */

@@ -59,7 +59,7 @@ public record WorkerScript(
           wide.load(4, 1, ROWS / 2);
         }
         try (Hours crowded = new Hours(cluster, ids, 2)) {
-          crowded.load(12, Hours.CROWD, 8_000);
+          crowded.load(24, Hours.CROWD, 8_000);
         }
       }
     } finally {

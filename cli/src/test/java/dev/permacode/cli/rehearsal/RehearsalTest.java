@@ -28,8 +28,9 @@ class RehearsalTest {
   @Test
   void aNodesScriptPlaysToItsEnd() throws IOException {
     try (MadeUpCluster cluster = newCluster()) {
-      new NodeScript(1).play(cluster);
-      new NodeScript(1).playEncore(cluster);
+      NodeScript script = new NodeScript(1, () -> {});
+      script.play(cluster);
+      script.playEncore(cluster);
       assertThat(cluster.client.status().history().committed()).isPositive();
       assertThat(cluster.client.list()).isEmpty();
     }

@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -83,15 +85,17 @@ public record OwnFilesLoad(
       List<LoadTask.Result> results = new ArrayList<>();
 
       means.progress().show("Committing and writing");
+      AtomicReference<Parallel.Pending<Boolean>> newest = new AtomicReference<>();
       committer.commit(
           coding.targets().getFirst().name(),
           loadId,
           () -> {
-            results.addAll(finish(team));
+            // The first part to finish shows the commit, so this goes on while the rest write.
+            results.addAll(finish(team, () -> newest.set(startMeetingNewestVersions())));
             return results.getFirst().columns().getFirst().version();
           });
       try {
-        meetNewestVersions();
+        var _ = Objects.requireNonNull(newest.get()).get();
       } catch (PermacodeException theLoadHasCommitted) {
         // The workers and their outputs remember it too.
       }
@@ -100,10 +104,14 @@ public record OwnFilesLoad(
   }
 
   /** The command begins no load, so only this checks and renews what it remembers. */
-  private void meetNewestVersions() throws IOException, InterruptedException {
-    for (Target target : coding.targets()) {
-      var _ = target.dictionary().get().latest();
-    }
+  private Parallel.Pending<Boolean> startMeetingNewestVersions() {
+    return Parallel.start(
+        () -> {
+          for (Target target : coding.targets()) {
+            var _ = target.dictionary().get().latest();
+          }
+          return true;
+        });
   }
 
   private Map<WorkerStatus, WorkerRequest.ReadOwn> partsOf(
@@ -152,12 +160,13 @@ public record OwnFilesLoad(
             "--expect-workers is %d, and the cluster lists %d. 'permacode status' shows which. Start those that are missing, or drain those that have gone."
                 .formatted(expected, parts.size()));
       }
+      Parallel.Pending<Boolean> newest = startMeetingNewestVersions();
       List<WorkerReply.Chosen> choices = shareOutPaths(team, parts);
       isReplay = choices.stream().allMatch(WorkerReply.Chosen::isReplay);
       if (isReplay) {
         note.withdraw();
       }
-      meetNewestVersions();
+      var _ = newest.get();
       awaitPlaces(team);
       return choices.stream().flatMap(it -> it.folders().stream()).collect(Collectors.toSet());
     } catch (PermacodeException e) {
@@ -223,10 +232,21 @@ public record OwnFilesLoad(
    * A load needs every part, so it certainly failed if all say so. Otherwise a failure leaves it
    * open.
    */
-  private static List<LoadTask.Result> finish(Team team) throws IOException, InterruptedException {
+  private static List<LoadTask.Result> finish(Team team, Runnable onFirstLoaded)
+      throws IOException, InterruptedException {
     List<WorkerReply.Outcome> outcomes;
     try {
-      outcomes = onAll(team, worker -> worker.call(new WorkerRequest.FinishOwn()));
+      AtomicBoolean isFirst = new AtomicBoolean(true);
+      outcomes =
+          onAll(
+              team,
+              worker -> {
+                WorkerReply.Outcome outcome = worker.call(new WorkerRequest.FinishOwn());
+                if (outcome instanceof WorkerReply.Loaded && isFirst.getAndSet(false)) {
+                  onFirstLoaded.run();
+                }
+                return outcome;
+              });
     } catch (PermacodeException e) {
       throw new PermacodeException(Kind.OUTCOME_UNKNOWN, e.getMessage(), e);
     }

@@ -48,7 +48,18 @@ f7c514d6 is the first build, whose nodes cost what f77c00bd's do. At 90d0f299 th
 | The first hour after a restart, times the usual | 1.4, 2.1, 1.7 |
 | Its core-seconds, on a node; of which compiling | 1.1, 1.2, 1.0; 0.40, 0.38, 0.37 |
 
-So the rig misses two of its goals, each in two runs of three, and no real fleet has been borrowed. The first hour got no cheaper, and over a third of it is still compiling. One such hour had a strike.
+That missed two of the goals, each in two runs of three. The first hour got no cheaper, and over a third of it was still compiling. One such hour had a strike.
+
+The next build had [a truer rehearsal](#what-the-rehearsal-still-missed), and the first of [the changes to small pieces](node-keys.md). It is dde8f72d's first commit on 933bb7d0, with `--mishap slow,restarted`, and not in turns with an older build.
+Three rigs ran side by side on one idle EPYC, and then one alone, which shows that they disturb each other. Every code was checked.
+
+| | Side by side | Alone | Goal |
+|---|---|---|---|
+| The median hour, s | 0.52, 0.44, 0.47 | 0.44 | |
+| A node's mean core-seconds | 0.465, 0.446, 0.444 | 0.422 | 0.45 |
+| A node that runs an eighth of the time, times the usual | 1.23, 1.35; 1.38, 1.17; 1.43, 1.07 | 1.37, 1.19 | 1.5 |
+| The first hour after a restart, times the usual | 1.15, 1.17; 1.49, 1.30; 1.22, 1.13 | 1.35, 1.37 | 1.5 |
+| Its core-seconds, on a node; of which compiling | 0.67 to 0.93; 0.18 to 0.32 | 0.76, 0.87; 0.22, 0.29 | |
 
 ## Early moves
 
@@ -57,7 +68,8 @@ No stand-in is judged, and at most an eighth of the nodes are avoided, so strike
 
 The aged rig had no strike in 14 healthy hours, on a host that was six times overloaded: `bin/aged-hour --nodes 8 --shrink 100 --writers 8 --kinds usual,uneven --cache 0 --node-cache 3072`, at 116a7fae.
 
-The rule doesn't help workers that share files. They contribute to one part, so the leader hears of them only once all have delivered. Nor can anyone stand in for a slow worker that reads its own files.
+The rule doesn't help workers that share files. They contribute to one part, so the leader hears of them only once all have delivered. An idle worker now repeats a slow one's batch once that is 100 ms past twice the usual time, where it had waited
+for a second past three times. That was not timed. Nor can anyone stand in for a slow worker that reads its own files.
 While other programs took half of the rig's cores, 3 of 20 hours with no mishap had a strike. Those nodes were probably behind indeed, and it cost time only.
 
 ## The first hour
@@ -71,10 +83,24 @@ While other programs took half of the rig's cores, 3 of 20 hours with no mishap 
 | A thousand handshakes | The profile | Workers connect between loads, and so do the rig's writers now. This changes the benchmark: `--connect-late` is the old way | 2.9 times the usual to 1.7, with all of the above |
 | Each writer that waited for the witness woke all the others | 9% of the leader's samples, in the commit | Waiters wake only the keeper. Relays spare a real fleet most of this | Not timed alone |
 
-**With real workers the first hour still takes twice the usual.** `bin/fleet-hour` on three machines, played on the busy Xeon, took 2.57 s and then 1.22 to 1.31, once. The nodes used 2.4 core-seconds against 1.9, but the workers 3.9 against 1.3.
-A worker rehearses a plain `load` into 32 shards. It doesn't rehearse the messages between a command and its workers, or thousands of small pieces, and 0.65 s of that hour lay outside the workers' phases. That is the next thing to add.
-
 A wrong guess was to lower both compilers' priority after the rehearsal. Code that had been thrown away then stayed in the interpreter. Only the optimising compiler gives way now, which [gained 0.14 s on real machines](many-workers.md#two-last-questions).
+
+### What the rehearsal still missed
+
+These came from the compiler's and the collector's logs of one first hour, on a busy EPYC. They were timed only together: a node's compiling in that hour fell from 0.40 core-seconds to 0.20, and all of its work from 1.16 to 0.87.
+
+| Found | Change |
+|---|---|
+| The rehearsal had a subclass of the scheduler, to keep its lines out of the log. The first real call threw away all code that had asked the time | It has the real class, with other threads |
+| Dozens of the search's methods were compiled at the first real search. HotSpot drops a queued method that has not run for 50 ms, and the rehearsal stood still while it waited for the compiler | `TieredCompileTaskTimeout` |
+| The rehearsal's garbage set off a marking in two nodes of three, for 75 core-ms. The JVM then checks each compiled method at its next call, for 35 more | A collection, and one small load after it |
+| Idle threads end after 5 s, and the heap shrinks | On two cores both stay |
+| A small offer woke a thread, only to be queued. A small wave woke one for each node | The network's thread queues it. A thread is woken for each 256 KB |
+
+The rehearsal's disk is still not the real class, and its code is compiled again in the first hours.
+
+**Workers** had rehearsed only a plain `load` into 32 shards. On three machines that one busy Xeon played, their first hour took 2.57 s against 1.25, and 3.9 core-seconds against 1.3.
+Now a worker also plays both ends of `--on-workers --own-files`, with 512 shards, and crowds of writers. With half of the strings, on a busy EPYC, the first hour then took 0.55 s against 0.37, and 0.88 core-seconds against 0.48.
 
 ## The compiler's flags on two cores
 
@@ -149,9 +175,80 @@ None of this touches a lone writer's large pieces. In turns on an idle EPYC, thr
 Removing the largest row of each side would save about 15%, and 30% is needed. The [floors](node-hour.md#stages) of 16 ns a row and 31 ns a key come to under 3 core-seconds, but they leave out R4's second search and read-backs, and two of three replicas' upkeep.
 So the next step is a design that does less, and not tuning. The likeliest is an index that one replica merges and the others copy. That was not tried.
 
+A later profile agrees. At dde8f72d, with a fifth of the hour on eight busy cores of an EPYC, a warm worker took 2.2 core-seconds, or 134 ns a row. Snappy had 17% of that, filling slots 12%, ranking 12%, reading the file 9%, and spreading and writing codes 9%.
+In its first load, 30% of the worker's samples and over 40% of the nodes' were compilers or code that was not yet optimised. A writer that spills by hash was not built. [One wave](first-load.md#three-changes-in-turns) had gained 2 s at best, and merging waves costs the nodes [a twentieth](node-keys.md) of that load.
+
 The first load, `--local`, 20,000 files, decode, export and pinned reads were not changed, and [their causes](other-inputs.md#what-stops-the-rest) stand. Rehearsals don't help those benchmarks, whose clusters are new and small when their processes start.
 
 ## The question for a real fleet
 
 The rig now meets its goals, and it can't answer this: **on 250 real machines, whose processors differ by up to twice, what sets the hour's time once slow nodes' work moves early and every process is warm?**
 The rig has four equal nodes and no network, so it shows neither the slowest of 250 nor the all-to-all traffic. The smallest cluster that answers it is the brief's own, 250 machines of two cores and one for the command, in turns with f77c00bd.
+
+## What 250 machines showed
+
+These are two turns of dde8f72d, with every code checked. The machines' traffic goes through tunnels that use their own cores. Hours began about 5 s apart.
+
+| | Seconds (strikes) | Core-seconds: nodes, workers |
+|---|---|---|
+| The first load | 42 (1) | 3,920, 2,240 |
+| Ten hours | 2.17 (2), 1.93 (1), 2.03 (7), 1.99 (2), 1.50 (1), 2.06 (2), 1.72 (1), 1.81 (2), 1.51 (1), 1.63 (1) | 106 to 147, 72 to 106 |
+| The first after a restart, and nine more | 3.35; 2.17 (2), 1.90 (3), 1.41, 1.59 (3), 1.73 (1), 1.90 (2), 1.64 (3), 1.88 (3), 1.46 (2) | 242, 130; 135 to 198, 74 to 128 |
+| A node frozen; killed; the leader frozen; killed | 1.46; 2.29; 3.25; 2.42 | |
+
+Three more hours had the timeline's recorder, which slows them. This is the quickest, in milliseconds from the command's start.
+
+| Phase | A tenth had finished | Half | 90% | The last |
+|---|---|---|---|---|
+| Begin | 161 | 177 | 193 | 214 |
+| Read | 220 | 250 | 276 | 487 |
+| Search | 625 | 770 | 883 | 1,324 |
+| Stage | 817 | 906 | 1,002 | 1,379 |
+| Offer | 1,121 | 1,206 | 1,219 | 1,247 |
+| Commit | 1,433 | 1,452 | 1,465 | 1,476 |
+| Codes | 1,567 | 1,602 | 1,638 | 1,658 |
+| Write | 1,589 | 1,625 | 1,664 | 1,733 |
+
+**All-to-all pieces are not the limit.** The usual machine has sent its pieces by 0.4 s and searched by 0.6, and the cores are idle for 55% of the hour. It then waits for a few slow machines, as a node and as a worker.
+
+| Found | Change |
+|---|---|
+| The same machines were slow for ten minutes, across a restart. One had a strike in 18 of the 23 healthy hours, and five others in three to five. Their workers used 1.5 to 2.7 times the median's processor time | [Loads start without them](#slow-nodes) |
+| Strikes came at 1.0 to 1.35 s, when those nodes had nearly finished. The leader counted each look as 25 ms, though answers through busy relays take longer | It counts the real time, up to three pauses |
+| Nodes with only their staging left got strikes, up to six at once. Their time left was guessed from the load's age, which includes the wait for a slow worker. Writers then fetch those codes by string, which is probably why that took 250 ms in such an hour, and not 150 | It is worked out from the node's own pace |
+| A move took 350 ms from the strike to the majority, where the rule allowed 130 | The rule allows 230 |
+| After a restart, nodes met their neighbours only in the first hour | They connect when they have rehearsed |
+| The command asked for the newest version twice, with nothing else going on | It does so while the workers choose and write |
+
+**The frozen leader** was replaced after 0.47 s. The writers found the new one 0.37 s later, and it passed over the old one's node after 0.26 more. Staging and the commit took 0.70, telling the writers 0.26, and the codes 0.33. No step was changed.
+
+### Slow nodes
+
+`SlowNodes` keeps one number for each node: how much longer than the median node it searched for as many keys, averaged with the loads before. The slowest sixteenth start the next load with a strike, if they were at least 100 ms and a half late.
+Each stand-in then has about an eighth more to search, and the slow machine's worker has its cores to itself. An avoided node shows no pace, so its number fades, and it is tried again within about 25 loads.
+
+**The hours of a benchmark are seconds apart, and real ones an hour.** The gain holds only for machines that stay slow from one load to the next. Those here did for as long as they were watched, probably because their hosts were full.
+Where slowness passes sooner, the rule costs some stand-ins an eighth more, and gains nothing. A new leader starts with no memory.
+
+On the rig, with relays forced on four nodes and a busy host, five hours with a node that ran an eighth of the time took 1.68, 0.37, 0.29, 0.50 and 0.57 s, against the usual 0.54. The first shows a cost: another node was being avoided, which left no room for an early move.
+Real clusters of over 32 nodes always have that room. The simulator started 7 loads so in 300 seeds, and `EarlyMovesTest` has a script.
+
+| Weighed, and not built | Why not |
+|---|---|
+| A trial of the processor as the load begins | Writers send 70 ms later, and it would compete with their reading |
+| Fetching ordinals before the commit, and adding each shard's offset in the writer | It would take the 130 to 300 ms of fetching codes off the path, and is the next thing to try. But the node's proof that a segment was committed would move to the writer |
+| Ending a node's gathering sooner | The usual node's search is not on the critical path |
+
+## Parts that share an output folder
+
+The commit releases all parts at once, and a folder's log takes one entry at a time. Those that lost slept for a random time, which doubled with each loss. Now they go in the order of their numbers, and watch the log (`Turn`).
+These are the slowest part's seconds of writing, with all workers in one process, on a busy host and disk. Each group of three is one process, whose first load is cold.
+
+| Parts | At random | In order |
+|---|---|---|
+| 16 | 1.09, 0.92, 0.76 | 0.51, 0.39, 0.33 |
+| 64 | 2.9, 2.4, 3.7 | 2.9, 1.3, 1.0; 2.1, 3.9, 3.5; 3.8, 1.5, 8.8 |
+
+So it halves the time of 16 parts, and with 64 no gain is proved. The 8.8 s were not traced. A part waits for a missing one by the length of its own last try, which a crowd inflates.
+A first design counted entries and not parts. An entry whose manifest was not yet there made it wait for one too many, and a cold load took 9.8 s.
+250 parts published 10 to 19 entries a second, as each has about eight flushes in a row. Only one entry for all parts would end that.

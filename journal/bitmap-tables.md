@@ -137,7 +137,7 @@ The first five rows' counts were equal to DuckDB's on the strings, and Spark's l
 | `permacode_decode` | 0.51 (0.52) | 8.3 (8.5) |
 
 Trino was timed only on rows that it generated, making the days' bitmaps and then merging them. That took 0.20 s (0.23) for 40,000 rows and 2.5 (3.5) for 10 million, against 0.13 and 1.6 for its own
-`count(DISTINCT)` of the codes, with equal totals. So bitmaps pay there only once they are stored. No test has Trino read a table's Parquet files.
+`count(DISTINCT)` of the codes, with equal totals. So bitmaps pay there only once they are stored. `DictionaryTablesTest` has it read real tables through its Hive connector, and answer the same random questions as the other engines.
 
 ## Sparse cells
 
@@ -147,7 +147,7 @@ The figures above came from a dictionary of 10 million and a thousand groups. A 
 |---|---|---|
 | Small cells are merged as plain lists | A container for each member was most of the work | One path for every cell |
 | A table has row groups of 512 KB, with each name once in each | A filter judges a name once, and other engines can skip by the statistics | |
-| `count` itself skips no row group by its statistics | The guards against other spellings need every name | The quickest answer for one group |
+| `count` skips row groups by their dictionary pages, and not by their statistics | The guards against other spellings need every name, and those pages have each once | The quickest answer for one group |
 | `--span` and `--pairs` are options of `count` | A curve or an overlap then reads the tables once | A command for each day or pair |
 
 These are core-seconds of one cold command each, on 3 busy cores and [the page's month](../docs/counts.md#speed). The answers were equal.
@@ -161,6 +161,33 @@ These are core-seconds of one cold command each, on 3 busy cores and [the page's
 | Overlaps | No such option | 4.3 | 0.5 | 0.49 |
 
 Three targets are missed, and no idle 4 cores were tried. An earlier run, when the machine was much busier, took about half as long again and missed all five. A quarter of a warm process's samples are in `PairNumbers.slotOf`, which finds a cell's group. Three of the questions take 1.7 to 2.8 times as long once the codes are spread, and that was not profiled.
+
+### Following the profiles
+
+Each question was profiled in a warm process on 3 cores of a busy machine. The changes were timed together, but each mends another question's largest cost, so a row is nearly one change's own gain. The answers were equal.
+
+| Question | Largest cost | Change | Core-seconds before | After |
+|---|---|---|---|---|
+| By three columns | 46% numbered the groups, in one hash table with one lock | A small table for each 16 first numbers, which sorted rows keep in the cache. Lines are also made on all cores | 4.9, 5.6 | 3.3, 3.8 |
+| One group | 56% read every row's names | Row groups are ruled out by their dictionary pages | 0.39 to 0.49 | 0.30 to 0.35 |
+| Overlaps | 36% judged names, each against ten values in every kind | The values' meanings are worked out once, and row groups are skipped | 0.58 to 0.68 | 0.32 to 0.36 |
+| Top ten, spread | 34% merged bitmaps through blocks of 2 million codes that held one or two | Sparse cells of any size are sorted together, in lots that grow with their range | 2.0 to 2.1 | 1.2 to 1.3 |
+| Overlaps, spread | 50% intersected through the same blocks | Walk the keys, and look only into containers that both have | 2.0 to 2.6 | 0.56 to 0.64 |
+| Top ten | None: 14% Zstandard, 13% reading cells, 8% dealing them | None | 0.9 to 1.2 | 1.1 to 1.3 |
+
+**A wrong guess:** that skipping row groups would be most of the answer for one group. It gained a quarter. Of what is left, 41% reads and judges dictionary pages and 17% checks whole files against their checksums. Both are guards, and ClickHouse, which takes 0.03 s, has neither.
+
+**The floor,** by estimate: a week is 2.3 million cells in 190 MB, or 59 MB compressed, and the month 10 million in 790 MB. At 1.3 GB/s for Zstandard, 10 ns for a cell and 3 for a member, a week takes 0.2 core-s and the month 0.9. The command's start and its folders add about 0.1 s, as the smallest question shows.
+
+| Question, in seconds on 4 cores | Floor | Idle machine | Spread | Beside another benchmark | Target | Times the best other engine |
+|---|---|---|---|---|---|---|
+| Top ten | 0.15 | 0.32 | 0.43 | 0.44 | 0.5 | 3.3 |
+| By campaign | 0.33 | 0.98 | 1.42 | 1.18 | 2.5 | 5.9 |
+| By three columns | 0.2 | 1.12 | 1.07 | 1.51 | 2.5 | **1.6** |
+| One group | 0.12 | 0.15 | 0.16 | 0.17 | 0.2 | **0.2** |
+| Overlaps | 0.12 | 0.18 | 0.27 | 0.20 | 0.5 | 2.1 |
+
+All five targets are met. The last column is from the turns that [the page](../docs/counts.md#speed) has. The third question was meant to be twice as quick as DuckDB, whose 5.0 s on a busy machine is 2.4 here. A third of ours still numbers groups, and a tenth prints them.
 
 ## Next
 

@@ -62,8 +62,20 @@ After a switch and back with no new string, both clusters had been resumed after
 
 ## Against the targets
 
-The targets are for 300 million strings, which was not run. [The page](../docs/copies.md#costs) has the figures for 10 million.
+The figures for 300 million strings are on the pages for [copies](../docs/copies.md#costs), [erasures](../docs/erasing.md#erasing-every-day) and [backups](../docs/backups.md#memory). All meet their targets but one: a catch-up takes 2.7 times as long as its hour's backup, and was to take twice.
 
-A catch-up took 7 times as long as its hour's backup, against a target of 2. About 3.2 of its 7 core-seconds are the command's own, since `restore` starts cold while `backup` goes to the warm worker. It also writes three replicas.
+At 10 million strings it had taken 7 times as long on a very busy machine, and 2.8 times on a quieter one. Nearly half of its core-seconds were the command's own, since `restore` started cold while `backup` went to the warm worker. Now both do.
 
-`bin/bench erasures` at that size had all three nodes write 0.1 MB for ten values, and 484 MB in the one purge of three such erasures. The backups after them wrote 65, 78 and 94 MB. That is under the target of 150, but the whole backup was only 160 MB, so it proves little.
+What is left is the three replicas, which shared one machine and one disk with the command:
+
+| An hour of 25 million strings | Backup | Catch-up |
+|---|---|---|
+| Core-seconds of the command; of the nodes | 3.6; 1.7 | 1.7; 13.5 |
+| Written, GB | 0.4 | 1.38 |
+| Read back from the disk by the nodes, GB | | 1.21 |
+
+Each replica hashes every string against the catalog's digests, reads its file back, and builds its index. That is 2.9 times the backup's core-seconds and 3.5 times its writes. Trusting another replica's check would break R9. With a machine for each replica, each has a third of that work; this was not measured.
+The first of the three catch-ups took 2.9 s for the same work, just after the full restore had written 16 GB. That was not traced.
+
+**A wrong guess:** that much of the rest is waiting. A node takes a third of its shards from the backup and the rest from their other holders, and if those have yet to publish, it looks again only at the next pulse, up to 250 ms later.
+e0dc03eb looked again after 25 ms, and paused less in the command. With so few strings that only waits count, the median of 21 catch-ups on 3 cores was 0.28 s with it and 0.24 without, so it was removed. It was not tried at full size.

@@ -233,6 +233,42 @@ class StandbyTest extends OperatedCluster {
   }
 
   @Test
+  void itTakesOneWitnessAfterAnotherAmongCrashes() {
+    Random random = new Random(2);
+    load(IDS, SECRET);
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    call(it -> importPair(it, IDS, "imported", 50));
+    call(it -> it.resume(IDS));
+    erase(SECRET);
+    backUp(IDS);
+    standby.call(
+        it -> {
+          it.rename(IDS, "spare");
+          return true;
+        });
+    standby.call(it -> restoreOnlyRecords(it, "spare"));
+    loseRegionAndWitness();
+    for (int round = 0; round < 12; round++) {
+      CompletableFuture<?> word = standby.start(Permacode::resumeAllToEraseAgain);
+      crashOneSoon(random, 4);
+      scene.finish(word).join();
+      if (round == 6) {
+        standby.call(it -> restoreBackup(it, "spare"));
+      }
+      Map<Long, @Nullable String> contents =
+          standby.call(it -> contentsOf(it.dictionary("spare").latest()));
+      assertThat(contents).hasSize(round < 6 ? 1 : 2).containsEntry(1L, null);
+      assertRefused(standby, it -> load(it, "spare", "too early"), "");
+      cluster.witness.files().clear();
+    }
+    standby.call(Permacode::resumeWithNothingLost);
+    standby.call(it -> it.resume("spare", 100));
+    standby.call(it -> it.resume("spare"));
+    assertThat(standby.<Long>call(it -> load(it, "spare", "promoted"))).isEqualTo(101);
+  }
+
+  @Test
   void withTheBackupLostTooItIsRestoredFromItsOwn(@TempDir Path other) {
     Scene.Client standby = loseRegionAndWitnessInACatchUp();
     standby.call(Permacode::resumeAllToEraseAgain);
@@ -368,8 +404,13 @@ class StandbyTest extends OperatedCluster {
   }
 
   private void crashOneSoon(Random random) {
+    crashOneSoon(random, 0);
+  }
+
+  /** The standby's hosts are those from 4 on. */
+  private void crashOneSoon(Random random, int firstHost) {
     scene.world.runFor(Duration.ofMillis(random.nextInt(300)));
-    Host victim = scene.host(random.nextInt(8));
+    Host victim = scene.host(firstHost + random.nextInt(8 - firstHost));
     victim.losePower();
     scene.world.runFor(Duration.ofMillis(random.nextInt(3000)));
     victim.startIfDown();

@@ -37,6 +37,9 @@ final class AssignCall {
   /** In its client's {@link JoinerLink}, which guards it. */
   long placeInQueue;
 
+  /** Its values may then all be known, so it is no reason for a version. */
+  volatile boolean skippedLookup;
+
   private volatile boolean mayHaveCommitted;
 
   AssignCall(Strings cells, boolean invalidAsNull, List<Head> seen, Deadline toRetry) {

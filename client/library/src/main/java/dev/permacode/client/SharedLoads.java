@@ -5,6 +5,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.CallRows;
 import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.values.Reading;
@@ -80,7 +81,7 @@ final class SharedLoads {
     this.lookups = new Batcher<>(scheduler, LOOKUP_PACE, this::lookUpOrFail);
     this.skipped = new SkippedLookups(scheduler, this::lookUpLate);
     this.confirmations = new Batcher<>(scheduler, Duration.ZERO, this::confirm);
-    this.loads = new Batcher<>(scheduler, LOAD_PACE, calls -> loadInTurn(List.of(calls)));
+    this.loads = new Batcher<>(scheduler, LOAD_PACE, this::loadTogether);
     this.alone =
         handBack != null
             ? handBack
@@ -123,6 +124,7 @@ final class SharedLoads {
   }
 
   private void lookUpOrFail(List<AssignCall> calls) {
+    calls.forEach(call -> call.skippedLookup = false);
     LastLoad last = lastLoad;
     boolean isStreaming = last != null && !last.recent.passed();
     try {
@@ -180,6 +182,11 @@ final class SharedLoads {
     }
   }
 
+  private void loadTogether(List<AssignCall> calls) {
+    skipped.noteBatchTaken();
+    loadInTurn(List.of(calls));
+  }
+
   /** If the cluster fails one load, the rest are not tried, since each could take a timeout. */
   private void loadInTurn(List<List<AssignCall>> batches) {
     Deque<List<AssignCall>> waiting = new ArrayDeque<>(batches);
@@ -215,7 +222,9 @@ final class SharedLoads {
         joined = joined.subList(0, fitting);
       }
       joined = withoutTheSuspect(joined, load.hiddenBase());
-      if (!joined.isEmpty()) {
+      if (joined.stream().allMatch(call -> call.skippedLookup)) {
+        lookups.add(joined);
+      } else {
         commit(load, joined);
       }
       return Optional.empty();
@@ -311,7 +320,10 @@ final class SharedLoads {
     LoadResult result = load.commit();
     Snapshot version = load.committedVersion();
     shareOfNewRows = (double) result.added() / Math.max(1, result.rows());
-    skipped.noteLoad(calls.size() > 1 && result.added() > 0);
+    // A load that is cut to a low limit could be left with no call that was looked up.
+    if (CallRows.weight((int) Math.min(MOST_WEIGHT, load.rule().maxNew()), 0) > MOST_WEIGHT) {
+      skipped.noteCommit();
+    }
     lastLoad =
         calls.size() > 1 ? new LastLoad(version, new Deadline(scheduler, STREAM_ENDS_AFTER)) : null;
     for (int i = 0; i < calls.size(); i++) {

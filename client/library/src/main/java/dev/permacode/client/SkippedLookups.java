@@ -10,22 +10,20 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Spares a stream its lookups while they find no call whose values are all known. They took a sixth
- * of the nodes' cores (journal/streams.md). A call that skipped its lookup gets it after all if the
- * loads stall, so that known values never depend on those.
+ * Lets calls join the next load with no lookup, once the lookups for it have found many calls in a
+ * row to need it. That spares a stream a sixth of the nodes' cores (journal/small-loads.md). Such a
+ * call gets its lookup after all if the loads stall, so that known values never depend on those.
  */
 final class SkippedLookups {
   /** So many calls in a row must have had a new value. */
   private static final int LEAST_IN_VAIN = 16;
 
-  private static final Duration UNTIL_THE_NEXT_TRIAL = Duration.ofSeconds(2);
   private static final Duration STALL = Duration.ofMillis(600);
 
   private final Scheduler scheduler;
   private final Consumer<List<AssignCall>> lookUpLate;
   private final Set<AssignCall> unanswered = new LinkedHashSet<>();
-  private final Deadline stall;
-  private Deadline skipping;
+  private volatile Deadline stall;
   private int inVain;
   private boolean isWatched;
 
@@ -33,30 +31,28 @@ final class SkippedLookups {
   SkippedLookups(Scheduler scheduler, Consumer<List<AssignCall>> lookUpLate) {
     this.scheduler = scheduler;
     this.lookUpLate = lookUpLate;
-    this.stall = new Deadline(scheduler, STALL);
-    this.skipping = new Deadline(scheduler, Duration.ZERO);
+    this.stall = new Deadline(scheduler, Duration.ZERO);
   }
 
   synchronized void noteLookup(int calls, int known) {
     inVain = known > 0 ? 0 : Math.min(LEAST_IN_VAIN, inVain + calls);
   }
 
-  /** Skipping begins only at a load, so that each trial has seen a whole load's calls. */
-  synchronized void noteLoad(boolean isOfAStream) {
-    stall.restart();
-    if (!isOfAStream) {
-      skipping = new Deadline(scheduler, Duration.ZERO);
-    } else if (skipping.passed() && inVain == LEAST_IN_VAIN) {
-      skipping = new Deadline(scheduler, UNTIL_THE_NEXT_TRIAL);
-    }
+  /** The calls that were looked up have left for a load, so the next has none yet. */
+  synchronized void noteBatchTaken() {
     inVain = 0;
+  }
+
+  /** Calls skip their lookups only soon after this. */
+  void noteCommit() {
+    stall = new Deadline(scheduler, STALL);
   }
 
   /** Returns whether the calls are to go straight to a load. */
   boolean take(List<AssignCall> calls) {
     boolean startsWatch;
     synchronized (this) {
-      if (skipping.passed() || stall.passed()) {
+      if (inVain < LEAST_IN_VAIN || stall.passed()) {
         return false;
       }
       unanswered.addAll(calls);
@@ -64,6 +60,7 @@ final class SkippedLookups {
       isWatched = true;
     }
     for (AssignCall call : calls) {
+      call.skippedLookup = true;
       var unused = call.answer.whenComplete((answer, failure) -> forget(call));
     }
     if (startsWatch) {

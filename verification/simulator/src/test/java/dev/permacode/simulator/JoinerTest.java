@@ -169,7 +169,7 @@ class JoinerTest extends ScriptedCluster {
     stream(producers, SECOND.multipliedBy(3));
 
     assertAllAnswered();
-    assertThat(encodes).isLessThan(100);
+    assertThat(encodes).as("of 450, at three nodes every 20 ms").isLessThan(200);
   }
 
   @Test
@@ -179,9 +179,14 @@ class JoinerTest extends ScriptedCluster {
     long code = apart.call(fresh(1).getFirst()).join().codes().get(0);
     stream(producers, SECOND);
     AtomicBoolean stalls = new AtomicBoolean(true);
+    int loads = writers.size();
+    while (writers.size() == loads) {
+      stream(producers, Duration.ofMillis(5));
+    }
     cluster.network.setDetainer(
         (request, _, _) -> stalls.get() && Wiretap.kindOf(request).equals("Stage"));
-    stream(producers, Duration.ofMillis(200));
+    stream(producers, Duration.ofMillis(150));
+    scene.world.runFor(Duration.ofMillis(60));
     encodes = 0;
     CompletableFuture<Assigned> known = apart.start(List.of("1"));
     scene.world.runFor(Duration.ofMillis(50));

@@ -32,6 +32,9 @@ final class EarlyMoves {
 
   private static final int NODES_PER_MOVE = 8;
 
+  /** In one load. Each has all writers send and report again, however large the cluster is. */
+  private static final int MOST_MOVES = 8;
+
   /** What staging a shard's keys costs, as a share of searching for them. */
   private static final double STAGING_PER_SEARCH = 0.3;
 
@@ -77,7 +80,16 @@ final class EarlyMoves {
     nanosBehind.keySet().retainAll(moveNanos.keySet());
 
     List<Integer> struck = new ArrayList<>();
-    int room = Math.max(1, look.nodes / NODES_PER_MOVE) - routing.strikes().nodes().length;
+    if (moveNanos.size() > MOST_MOVES) {
+      // The whole cluster is short of cores, and the stand-ins have no time either.
+      nanosBehind.clear();
+      return struck;
+    }
+    int avoided = routing.strikes().nodes().length;
+    int room =
+        Math.min(
+            Math.max(1, look.nodes / NODES_PER_MOVE) - avoided,
+            MOST_MOVES + firstStrikes.nodes().length - avoided);
     moveNanos.forEach(
         (node, move) -> {
           if (struck.size() < room

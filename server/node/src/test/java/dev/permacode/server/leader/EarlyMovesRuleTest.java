@@ -21,26 +21,26 @@ import org.junit.jupiter.api.Test;
 
 /** Sixteen nodes in a ring serve two shards each, one for each neighbour to stand in for. */
 class EarlyMovesRuleTest {
-  private static final int NODES = 16;
   private static final int STRINGS = 100_000;
   private static final Duration STEP = Duration.ofMillis(25);
 
   private record Move(int node, long atMillis) {}
 
+  private int nodes = 16;
   private Routing routing = new Routing(ring(), Strikes.NONE);
   private IntPredicate isWarm = _ -> true;
   private Strikes firstStrikes = Strikes.NONE;
   private long usualMillis = 300;
 
-  private static Layout ring() {
+  private Layout ring() {
     int[] holders =
-        IntStream.range(0, 2 * NODES)
+        IntStream.range(0, 2 * nodes)
             .flatMap(
                 shard ->
                     IntStream.of(0, shard % 2 == 0 ? 1 : -1, 2)
-                        .map(step -> Math.floorMod(shard / 2 + step, NODES)))
+                        .map(step -> Math.floorMod(shard / 2 + step, nodes)))
             .toArray();
-    return new Layout(new DictionarySpec(1, "ids", 1, 2 * NODES, 3, 64, 1), 1, holders, List.of());
+    return new Layout(new DictionarySpec(1, "ids", 1, 2 * nodes, 3, 64, 1), 1, holders, List.of());
   }
 
   @Test
@@ -89,7 +89,7 @@ class EarlyMovesRuleTest {
     EarlyMoves rule = new EarlyMoves(firstStrikes);
     Work searched = new Work(0, 0, STRINGS, 200_000_000, 0, 0);
     Map<Integer, Pace> paces = new TreeMap<>();
-    IntStream.range(0, NODES)
+    IntStream.range(0, nodes)
         .forEach(it -> paces.put(it, new Pace(searched, it == 5 ? 0 : 2, true)));
     // However long all have waited for a slow writer.
     for (int look = 0; look < 100; look++) {
@@ -102,13 +102,21 @@ class EarlyMovesRuleTest {
     assertThat(movesAt(node -> node % 4 == 0 ? 0.125 : 1)).hasSize(2);
   }
 
+  @Test
+  void whenManyAreBehindTheClusterIsOnlyBusy() {
+    nodes = 128;
+    routing = new Routing(ring(), Strikes.NONE);
+    assertThat(movesAt(node -> node % 8 == 0 ? 0.125 : 1)).isEmpty();
+    assertThat(movesAt(node -> node % 16 == 0 ? 0.125 : 1)).hasSize(8);
+  }
+
   /** Plays a load in which each node works at that share of the usual pace. */
   private List<Move> movesAt(IntToDoubleFunction speed) {
     EarlyMoves rule = new EarlyMoves(firstStrikes);
     List<Move> moves = new ArrayList<>();
     for (long now = STEP.toMillis(); now < 10 * usualMillis; now += STEP.toMillis()) {
       Map<Integer, Pace> paces = new TreeMap<>();
-      for (int node = 0; node < NODES; node++) {
+      for (int node = 0; node < nodes; node++) {
         long busy = Math.min(now, (long) ((double) usualMillis / speed.applyAsDouble(node)));
         long done =
             Math.round(STRINGS * speed.applyAsDouble(node) * (double) busy / (double) usualMillis);

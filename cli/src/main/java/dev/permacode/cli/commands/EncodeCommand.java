@@ -54,6 +54,7 @@ final class EncodeCommand extends CodingCommand {
   void run(Permacode permacode) throws IOException, InterruptedException {
     if (output.isTable()) {
       onTables(permacode)
+          .allowsMisses(missing == Missing.NULL)
           .code(
               "encode",
               paths.getFirst(),

@@ -100,6 +100,7 @@ final class TableCommands {
   private Since since = Since.ALL;
   private Set<String> mayEmpty = Set.of();
   private boolean assumeSame;
+  private boolean allowsMisses;
   private boolean dryRun;
   private @Nullable Permacode workersOf;
 
@@ -122,6 +123,11 @@ final class TableCommands {
 
   TableCommands assumeSame(boolean given) {
     assumeSame = given;
+    return this;
+  }
+
+  TableCommands allowsMisses(boolean given) {
+    allowsMisses = given;
     return this;
   }
 
@@ -251,6 +257,7 @@ final class TableCommands {
               since,
               new Mirror.Options(stepBytes, options.rebuild, mayEmpty),
               assumeSame,
+              allowsMisses,
               memory.pipeline(),
               memory.spillFolder(),
               progress,

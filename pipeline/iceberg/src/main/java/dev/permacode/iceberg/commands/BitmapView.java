@@ -100,7 +100,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   private final TableRun run;
   private final Request request;
-  private final Optional<Instant> since;
+  private final Optional<Since.Span> since;
   private final List<BitmapTask.Result> results;
   private final PinnedTable source;
   private final TableColumn codes;
@@ -114,8 +114,8 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   public static Outcome run(TableRun run, Request request) {
     List<BitmapTask.Result> results = Collections.synchronizedList(new ArrayList<>());
-    Optional<Instant> start = new BitmapView(run, request, Optional.empty(), results).startOfRun();
-    TableRun.Report report = run.mirror(() -> new BitmapView(run, request, start, results));
+    Optional<Since.Span> span = new BitmapView(run, request, Optional.empty(), results).spanOfRun();
+    TableRun.Report report = run.mirror(() -> new BitmapView(run, request, span, results));
     return new Outcome(
         report,
         new BitmapTask.Result(
@@ -125,7 +125,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
   }
 
   private BitmapView(
-      TableRun run, Request request, Optional<Instant> since, List<BitmapTask.Result> results) {
+      TableRun run, Request request, Optional<Since.Span> since, List<BitmapTask.Result> results) {
     this.run = run;
     this.request = request;
     this.since = since;
@@ -212,7 +212,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
     return NestedField.optional(fields.size(), name, type);
   }
 
-  private Optional<Instant> startOfRun() {
+  private Optional<Since.Span> spanOfRun() {
     if (run.since().isAll()) {
       return Optional.empty();
     } else if (period == null) {
@@ -220,7 +220,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
           "--since needs a --by that names the time which %s is partitioned by, such as ts_day. Add that, or give --since all."
               .formatted(source.name()));
     }
-    return run.start(period.grain());
+    return run.span(period.grain());
   }
 
   /**
@@ -256,7 +256,17 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   @Override
   public Bound bound() {
-    return since.map(this::boundAt).orElse(Bound.ALL);
+    return since.map(span -> boundAt(span.start())).orElse(Bound.ALL);
+  }
+
+  @Override
+  public Bound reach() {
+    return since.map(span -> boundAt(span.reach())).orElse(Bound.ALL);
+  }
+
+  @Override
+  public boolean mayRepeatRows() {
+    return true;
   }
 
   private Bound boundAt(Instant time) {
@@ -285,9 +295,9 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   /** Added files have later sequence numbers than all others, so they change no earlier unit. */
   @Override
-  public Optional<List<Commit>> unitsAddedSince(Map<String, String> earlier) {
+  public Optional<List<Commit>> unitsAddedSince(Map<String, String> earlier, Bound within) {
     return SourceSnapshot.filesAddedSince(earlier, source, keySuffix())
-        .map(files -> unitsOf(files, bound()));
+        .map(files -> unitsOf(files, within));
   }
 
   private List<Commit> unitsOf(List<FileScanTask> files, Bound within) {

@@ -144,6 +144,16 @@ final class CodingView extends FileForFileView {
   }
 
   @Override
+  public Bound reach() {
+    return job.reach;
+  }
+
+  @Override
+  public boolean allowsMisses() {
+    return job.run.allowsMisses();
+  }
+
+  @Override
   public TableMark mark() {
     return mark;
   }

@@ -45,15 +45,24 @@ public record Since(@Nullable Instant time, @Nullable Duration duration) {
   }
 
   /**
-   * A duration reaches back to the start of a partition. If the job has not run for longer than
-   * that, it reaches back to what the job last saw, or the time between would never be taken in.
+   * What this stands for in one run.
+   *
+   * @param start from when the target is to match its source
+   * @param reach from when it is at least to gain the source's rows
    */
-  Optional<Instant> start(
+  record Span(Instant start, Instant reach) {}
+
+  /**
+   * A duration reaches back to the start of a partition. Rows may have come in time for partitions
+   * that have left it since the job last saw the source, so those are still added.
+   */
+  Optional<Span> span(
       TimePartition.Grain grain, Instant now, Supplier<Optional<Instant>> lastSeen) {
     if (duration == null) {
-      return Optional.ofNullable(time);
+      return Optional.ofNullable(time).map(fixed -> new Span(fixed, fixed));
     }
-    Instant usual = now.minus(duration);
-    return Optional.of(grain.startOf(lastSeen.get().filter(usual::isAfter).orElse(usual)));
+    Instant seen = lastSeen.get().filter(now::isAfter).orElse(now);
+    return Optional.of(
+        new Span(grain.startOf(now.minus(duration)), grain.startOf(seen.minus(duration))));
   }
 }

@@ -71,6 +71,7 @@ public final class TableCoding<R> {
   private final TableName source;
   private final List<Integer> columnIds;
   private final Bound bound;
+  final Bound reach;
 
   /**
    * Finds the columns by their names, so that a rename during the run does no harm.
@@ -102,7 +103,15 @@ public final class TableCoding<R> {
                                 table, targets.get(i).column(), i == 0 ? "--column" : "--also"))
                         .id())
             .toList();
-    bound = run.since().isAll() ? Bound.ALL : boundOf(table);
+    if (run.since().isAll()) {
+      bound = Bound.ALL;
+      reach = Bound.ALL;
+    } else {
+      TimePartition times = timesOf(table, source);
+      Since.Span span = run.span(times.grain()).orElseThrow();
+      bound = TimePartition.boundOf(times.column().fieldId(), times.column().type(), span.start());
+      reach = TimePartition.boundOf(times.column().fieldId(), times.column().type(), span.reach());
+    }
   }
 
   private TableColumn checked(TableColumn column) {
@@ -119,17 +128,14 @@ public final class TableCoding<R> {
     return column;
   }
 
-  private Bound boundOf(PinnedTable table) {
-    TimePartition times =
-        TimePartition.of(table.metadata().spec()).stream()
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    PermacodeException.invalid(
-                        "%s is not partitioned by a date or a timestamp, so it takes no --since but all."
-                            .formatted(source)));
-    return TimePartition.boundOf(
-        times.column().fieldId(), times.column().type(), run.start(times.grain()).orElseThrow());
+  private static TimePartition timesOf(PinnedTable table, TableName source) {
+    return TimePartition.of(table.metadata().spec()).stream()
+        .findFirst()
+        .orElseThrow(
+            () ->
+                PermacodeException.invalid(
+                    "%s is not partitioned by a date or a timestamp, so it takes no --since but all."
+                        .formatted(source)));
   }
 
   private View<FileForFileView.SourceFile> view() {

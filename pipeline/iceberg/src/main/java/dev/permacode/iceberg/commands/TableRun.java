@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workers null if this process is to move the rows
  * @param assumeSame whether to trust codes that another program has put in a table of ours
+ * @param allowsMisses whether the target may keep nulls for values that have no code
  */
 public record TableRun(
     Catalogs catalogs,
@@ -30,6 +31,7 @@ public record TableRun(
     Since since,
     Mirror.Options options,
     boolean assumeSame,
+    boolean allowsMisses,
     Pipeline pipeline,
     Path spillFolder,
     StepListener progress,
@@ -72,9 +74,9 @@ public record TableRun(
     return new Mirror<>(catalogs.of(target), target, views, options).preview();
   }
 
-  /** The time that {@code --since} stands for in this run, if there is one. */
-  Optional<Instant> start(TimePartition.Grain grain) {
-    return since.start(
+  /** Empty for {@code --since all}. */
+  Optional<Since.Span> span(TimePartition.Grain grain) {
+    return since.span(
         grain,
         Instant.now(),
         () ->

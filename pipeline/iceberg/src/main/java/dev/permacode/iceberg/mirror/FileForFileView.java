@@ -207,9 +207,10 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
   }
 
   @Override
-  public final Optional<List<SourceFile>> unitsAddedSince(Map<String, String> earlier) {
+  public final Optional<List<SourceFile>> unitsAddedSince(
+      Map<String, String> earlier, Bound within) {
     return SourceSnapshot.filesAddedSince(earlier, source, keySuffix())
-        .map(files -> unitsOf(files, bound()));
+        .map(files -> unitsOf(files, within));
   }
 
   protected List<SourceFile> unitsOf(List<FileScanTask> all, Bound bound) {

@@ -49,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>Each commit to {@code main} leaves the rows of one view within the bound, and the same rows as
- * before outside it, under a mark that covers them all. No file is ever deleted.
+ * before outside it, apart from what a {@link CatchUp} adds, under a mark that covers them all. No
+ * file is ever deleted.
  */
 public final class Mirror<U extends View.Unit> {
   /**
@@ -145,8 +146,12 @@ public final class Mirror<U extends View.Unit> {
                 found ->
                     found.table().files(found.stagedBound().isPresent() ? STAGING : MAIN_BRANCH))
             .orElse(List.of());
+    List<U> wanted =
+        target
+            .map(found -> found.catchUp(view, view.bound()).wanted(view, found.table(), files))
+            .orElseGet(() -> view.units(view.bound()));
     FileDifference<U> difference =
-        FileDifference.between(view.units(view.bound()), files, view.bound(), currentStamps(view));
+        FileDifference.between(wanted, files, view.bound(), currentStamps(view));
     target.ifPresent(found -> checkNoneIsLost(difference.outside(), found, view));
     target.ifPresent(found -> checkUndoesAll(difference.outside(), found, view, view.bound()));
     return new Preview<>(
@@ -239,13 +244,20 @@ public final class Mirror<U extends View.Unit> {
 
   private Outcome advance(MirroredTable target, View<U> view, Bound bound, boolean resumes) {
     PinnedTable table = target.table();
+    CatchUp catchUp = target.catchUp(view, bound);
     // With no branch, and units only added, all of the target's files stay and none need be listed.
-    Optional<List<U>> added = target.summaryIfCurrent(view).flatMap(view::unitsAddedSince);
+    Optional<List<U>> added =
+        target
+            .summaryIfCurrent(view)
+            .flatMap(earlier -> view.unitsAddedSince(earlier, catchUp.reach()));
     List<FileScanTask> files =
         added.isPresent() ? List.of() : table.files(resumes ? STAGING : MAIN_BRANCH);
     FileDifference<U> difference =
         FileDifference.between(
-            added.orElseGet(() -> view.units(bound)), files, bound, currentStamps(view));
+            added.orElseGet(() -> catchUp.wanted(view, table, files)),
+            files,
+            bound,
+            currentStamps(view));
     checkNoneIsLost(difference.outside(), target, view);
     checkUndoesAll(difference.outside(), target, view, bound);
     TableMetadata shaped = view.shape().applyTo(table.metadata(), difference.missing());
@@ -254,7 +266,7 @@ public final class Mirror<U extends View.Unit> {
 
     // The branch is opened before any work, since some catalogs have none.
     if (!isLast && !resumes) {
-      Step opening = new Step(false, bound, difference.stale(), List.of(), view.mark());
+      Step opening = new Step(false, catchUp, difference.stale(), List.of(), view.mark());
       return askFor(Need.BRANCH, table, target.staging(opening), view, difference.stale());
     }
     // The catalog numbers the specs, and manifests must have those numbers.
@@ -276,7 +288,7 @@ public final class Mirror<U extends View.Unit> {
           Stream.concat(difference.kept().stream(), made.files().stream()).toList();
       checkNothingIsEmptied(table, resumes ? table.files(MAIN_BRANCH) : files, after, view, bound);
     }
-    Step step = new Step(resumes, bound, difference.stale(), made.files(), made.mark());
+    Step step = new Step(resumes, catchUp, difference.stale(), made.files(), made.mark());
     boolean hasMisses = difference.keepsMisses() || FileDifference.haveMisses(namesOf(made));
     if (!commit(target, step, isLast, view, hasMisses)) {
       return Outcome.AGAIN;
@@ -304,7 +316,8 @@ public final class Mirror<U extends View.Unit> {
             _ ->
                 !now.hasLost(stamp)
                     && !stamp.isBefore(view.lastErasures())
-                    && !(stamp.hasMisses() && stamp.isBefore(oldestWithMisses)));
+                    && !(stamp.hasMisses()
+                        && (!view.allowsMisses() || stamp.isBefore(oldestWithMisses))));
   }
 
   /** The new mark will cover the files that are left alone too. */

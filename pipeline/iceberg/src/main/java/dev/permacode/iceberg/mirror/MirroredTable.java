@@ -42,6 +42,9 @@ public record MirroredTable(PinnedTable table) {
   /** In each snapshot's summary: the bound that it was made within. */
   static final String SINCE = "permacode.since";
 
+  /** In each snapshot's summary: where its run's {@link CatchUp} started. */
+  static final String REACH = "permacode.reach";
+
   /** In a published snapshot's summary: the dictionaries' last erasures, if they count. */
   static final String ERASURES = "permacode.erasures";
 
@@ -54,7 +57,7 @@ public record MirroredTable(PinnedTable table) {
    * @param mark covers all of the target's codes afterwards
    */
   record Step(
-      boolean resumes, Bound bound, List<DataFile> stale, List<DataFile> added, TableMark mark) {}
+      boolean resumes, CatchUp span, List<DataFile> stale, List<DataFile> added, TableMark mark) {}
 
   public String recipe() {
     return table.metadata().property(RECIPE, "");
@@ -151,6 +154,17 @@ public record MirroredTable(PinnedTable table) {
   /** If {@code main} was rolled back to a staged step: the bound within which it is half made. */
   Optional<Bound> boundOfHalfARun() {
     return lastOwnSnapshot().filter(own -> !isPublished(own)).map(MirroredTable::boundOf);
+  }
+
+  /** What a run within this bound adds to. It goes no further back than the last run did. */
+  CatchUp catchUp(View<?> view, Bound bound) {
+    Bound reach =
+        lastOwnSnapshot()
+            .map(own -> own.summary().get(REACH))
+            .map(Bound::parse)
+            .filter(view.reach()::holds)
+            .orElse(view.reach());
+    return new CatchUp(reach.widenedTo(bound), bound);
   }
 
   private static Bound boundOf(Snapshot own) {
@@ -277,7 +291,8 @@ public record MirroredTable(PinnedTable table) {
           summary.forEach(change::set);
           change.set(MARK, step.mark.toString());
           change.set(FORK, idOf(MAIN_BRANCH));
-          change.set(SINCE, step.bound.toString());
+          change.set(SINCE, step.span.bound().toString());
+          change.set(REACH, step.span.reach().toString());
           change.commit();
         });
   }

@@ -22,6 +22,7 @@ public final class TableRefusal extends RuntimeException {
     SOURCE_HAS_LOST_CODES,
     ASTRIDE_THE_BOUND,
     WOULD_EMPTY_PARTITIONS,
+    CANNOT_CATCH_UP,
     CATALOG_FORBIDS,
     UNSUPPORTED
   }
@@ -125,6 +126,16 @@ public final class TableRefusal extends RuntimeException {
         Reason.WOULD_EMPTY_PARTITIONS,
         ("The source has no rows left for partitions of %s, which may be their only record: %s. To"
                 + " keep them, give a later --since. To empty them, name each with --empty.")
+            .formatted(target, list(partitions)));
+  }
+
+  static TableRefusal cannotCatchUp(TableName target, SortedSet<String> partitions) {
+    return new TableRefusal(
+        Reason.CANNOT_CATCH_UP,
+        ("Partitions have passed out of --since after the last update of %s. The source has new"
+                + " files there, and no longer has those that these were made from: %s. Run this"
+                + " once with a time as --since, such as 2026-01-31. The partitions from that time"
+                + " on will match the source, so choose the first that its retention has not reached.")
             .formatted(target, list(partitions)));
   }
 

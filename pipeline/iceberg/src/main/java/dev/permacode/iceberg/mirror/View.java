@@ -44,6 +44,14 @@ public interface View<U extends View.Unit> {
   /** The part of the target that the user wants brought up to date. */
   Bound bound();
 
+  /**
+   * Where the bound was at the target's last update, if it moves with the clock. See {@link
+   * CatchUp}.
+   */
+  default Bound reach() {
+    return bound();
+  }
+
   /** The dictionaries as they were when this view was taken. */
   TableMark mark();
 
@@ -51,12 +59,12 @@ public interface View<U extends View.Unit> {
   List<U> units(Bound bound);
 
   /**
-   * The units within the user's bound that this view has besides those of an earlier one, if it
-   * still has all of those and can tell so without listing them.
+   * The units within a bound that this view has besides those of an earlier one, if it still has
+   * all of those and can tell so without listing them.
    *
    * @param earlier holds that view's {@link #summary}
    */
-  default Optional<List<U>> unitsAddedSince(Map<String, String> earlier) {
+  default Optional<List<U>> unitsAddedSince(Map<String, String> earlier, Bound bound) {
     return Optional.empty();
   }
 
@@ -66,6 +74,16 @@ public interface View<U extends View.Unit> {
   /** Whether the target may outlive the rows that it was made from, as bitmaps do. */
   default boolean mayBeTheOnlyCopy() {
     return false;
+  }
+
+  /** Whether two units with the same rows do no harm, as when readers take their union. */
+  default boolean mayRepeatRows() {
+    return false;
+  }
+
+  /** Whether the target may have a null for a value that has no code. */
+  default boolean allowsMisses() {
+    return true;
   }
 
   /** Whether the user vouches for the codes that another program has put in the target. */

@@ -8,7 +8,10 @@ import dev.permacode.testkit.Cli.Result;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -105,16 +108,56 @@ final class TableBitmapsTest extends TableWorkbench {
   }
 
   @Test
-  void aDurationReachesBackToAPartitionsStartAndToTheLastRun() {
+  void aDurationStartsWithAPartitionAndReachesBackToWhereItWasAtTheLastUpdate() {
     Instant now = Instant.parse("2026-03-20T07:30:00Z");
+    Instant seen = Instant.parse("2026-03-02T09:15:00Z");
+    Instant yesterday = Instant.parse("2026-03-19T00:00:00Z");
     Since day = Since.parse("24h");
-    assertThat(day.start(TimePartition.Grain.DAY, now, () -> Optional.of(now)))
-        .contains(Instant.parse("2026-03-19T00:00:00Z"));
-    assertThat(
-            day.start(
-                TimePartition.Grain.HOUR,
-                now,
-                () -> Optional.of(Instant.parse("2026-03-02T09:15:00Z"))))
-        .contains(Instant.parse("2026-03-02T09:00:00Z"));
+    assertThat(day.span(TimePartition.Grain.DAY, now, Optional::empty))
+        .contains(new Since.Span(yesterday, yesterday));
+    assertThat(day.span(TimePartition.Grain.HOUR, now, () -> Optional.of(seen)))
+        .contains(
+            new Since.Span(
+                Instant.parse("2026-03-19T07:00:00Z"), Instant.parse("2026-03-01T09:00:00Z")));
+  }
+
+  /** An empty source has no time, so the run after it catches up as after any outage. */
+  @Test
+  void partitionsThatHaveLeftTheDurationOnlyGainRows() throws Exception {
+    lake.createEvents();
+    lake.addEvents(40, "winter", "ann");
+    lake.addEvents(3, "spring", "bob");
+    bitmap("--since", "all").succeeded();
+    Table events = lake.table("events");
+    TableOperations catalog = ((HasTableOperations) events).operations();
+    catalog.commit(
+        catalog.current(), TableMetadata.buildFrom(catalog.current()).removeRef("main").build());
+    bitmap("--since", "2d").succeeded();
+    lake.addEvents(1, "spring", "cy");
+    bitmap("--since", "2d").succeeded();
+    assertThat(count().out()).isEqualTo("3\n");
+  }
+
+  @Test
+  void aPartitionIsTheSameOneOnceItsColumnIsRenamed() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann", "bob");
+    bitmap("--since", "all").succeeded();
+    lake.table("events").updateSchema().renameColumn("ts", "at").commit();
+    TestLake.deleteEqual(lake.table("events"), "uid", "bob");
+    load().succeeded();
+    cli.run(
+            "bitmap",
+            name("coded"),
+            "--by",
+            "at_day",
+            "--by",
+            "campaign",
+            "--since",
+            "all",
+            "--out",
+            name("users"))
+        .succeeded();
+    assertThat(count().out()).isEqualTo("1\n");
   }
 }

@@ -237,6 +237,7 @@ final class TableCodingTest extends TableWorkbench {
     cli.run(encode, "--missing", "null").succeeded();
     assertThat(lake.rows("encoded", "uid", "uid_code"))
         .containsExactlyInAnyOrder("ann 1", "null null", "bob null");
+    cli.run(encode).failed(1, "is not in version 1");
     load().succeeded();
     assertThat(filesMade(cli.run(encode, "--missing", "null"))).isOne();
     assertThat(lake.rows("encoded", "uid", "uid_code"))

@@ -41,6 +41,10 @@ public final class MirrorModel {
   private final Random random;
   private final ModelLake lake;
   private final boolean daily;
+
+  /** In some seeds, each bounded run also adds to so many days before its bound. */
+  private final int daysCaughtUp;
+
   private final ModelCommand second;
   private final OtherPrograms others;
   private final ModelPromises promises;
@@ -54,8 +58,9 @@ public final class MirrorModel {
     this.lake = lake;
     daily = seed / 2 % 3 > 0;
     second = List.of(BITMAP, ENCODE, BITMAP, DECODE).get((int) (seed / 2 % 4));
+    daysCaughtUp = daily && seed / 8 % 8 == 7 ? 2 : 0;
     others = new OtherPrograms(lake, random, daily, this::note);
-    promises = new ModelPromises(lake, daily, this::note);
+    promises = new ModelPromises(lake, daily, daysCaughtUp, this::note);
   }
 
   /** Returns what happened, a line for each thing, or fails with the last of those lines. */
@@ -146,7 +151,11 @@ public final class MirrorModel {
     private View<?> look() {
       loaded = lake.has(command.target()) ? lake.table(command.target()) : null;
       pause();
-      View<?> view = command.view(lake, bound, daily, this::pause);
+      Bound reach =
+          bound.equals(Bound.ALL)
+              ? bound
+              : new Bound(bound.fieldId(), bound.least() - daysCaughtUp);
+      View<?> view = command.view(lake, bound, reach, daily, this::pause);
       Edition seen = lake.dictionary.at(view.mark().toString());
       atStart = atStart == null ? seen : atStart;
       List<ModelRow> source = lake.tables.rows(lake.table(command.source()));

@@ -106,6 +106,43 @@ class MirrorTest {
     assertThat(refusal.reason()).isEqualTo(reason);
   }
 
+  private Result catchUp(ModelCommand command, int reach, int bound) {
+    return command
+        .mirror(
+            lake.catalog,
+            () -> command.view(lake, since(bound), since(reach), true, () -> {}),
+            PLAIN)
+        .run();
+  }
+
+  @Test
+  void daysThatHaveLeftTheBoundGainRowsAndLoseNone() {
+    run(LOAD);
+    run(BITMAP);
+    lake.tables.deleteByCopying(lake.table(EVENTS), row -> row.user().equals("a"), List.of());
+    catchUp(LOAD, 1, 3);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
+
+    // A run that saw a lagging source doesn't end the catching up.
+    catchUp(BITMAP, 1, 3);
+    append(1, "late");
+    run(LOAD);
+    catchUp(BITMAP, 1, 3);
+    assertThat(users(BITMAP)).containsExactlyInAnyOrder("a", "b", "c", "late");
+  }
+
+  @Test
+  void aCopyIsRefusedIfWhatThoseDaysGainMayBeTheirOwnRowsAgain() {
+    run(LOAD);
+    append(2, "late");
+    lake.tables.compact(lake.table(EVENTS), _ -> true);
+    assertRefused(
+        () -> catchUp(LOAD, 2, 3), Reason.CANNOT_CATCH_UP, ": day=2.", "a time as --since");
+    run(LOAD, since(2), PLAIN);
+    catchUp(LOAD, 1, 3);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c", "late");
+  }
+
   @Test
   void anotherTableOrDictionaryIsRefusedEvenWithRebuild() {
     lake.catalog.createTable(ENCODE.target().identifier(), OtherPrograms.SCHEMA);

@@ -51,10 +51,15 @@ enum ModelCommand {
    * @param pause is called while files are made
    */
   View<?> view(ModelLake lake, Bound bound, boolean daily, Runnable pause) {
+    return view(lake, bound, bound, daily, pause);
+  }
+
+  /** The same, for a run that catches up from {@code reach} on. */
+  View<?> view(ModelLake lake, Bound bound, Bound reach, boolean daily, Runnable pause) {
     PinnedTable source = lake.pin(source());
     return this == BITMAP
-        ? new Sets(lake, source, bound, daily, pause)
-        : new Copy(this, lake, source, bound, pause);
+        ? new Sets(lake, source, bound, reach, daily, pause)
+        : new Copy(this, lake, source, bound, reach, pause);
   }
 
   @SuppressWarnings("unchecked") // A command's views all have one type of unit.
@@ -68,15 +73,23 @@ enum ModelCommand {
     private final ModelLake lake;
     private final PinnedTable source;
     private final Bound bound;
+    private final Bound reach;
     private final Runnable pause;
     private final Edition seen;
 
-    Copy(ModelCommand command, ModelLake lake, PinnedTable source, Bound bound, Runnable pause) {
+    Copy(
+        ModelCommand command,
+        ModelLake lake,
+        PinnedTable source,
+        Bound bound,
+        Bound reach,
+        Runnable pause) {
       super(source, command.name(), List.of(columnOf(command)), false);
       this.command = command;
       this.lake = lake;
       this.source = source;
       this.bound = bound;
+      this.reach = reach;
       this.pause = pause;
       seen = lake.dictionary.latest();
       if (command == DECODE
@@ -94,6 +107,11 @@ enum ModelCommand {
     @Override
     public Bound bound() {
       return bound;
+    }
+
+    @Override
+    public Bound reach() {
+      return reach;
     }
 
     @Override
@@ -161,7 +179,7 @@ enum ModelCommand {
    * so that the code can be checked. Like the command, it knows only its source's mark.
    */
   private record Sets(
-      ModelLake lake, PinnedTable source, Bound bound, boolean daily, Runnable pause)
+      ModelLake lake, PinnedTable source, Bound bound, Bound reach, boolean daily, Runnable pause)
       implements View<Group> {
     private static final Schema SCHEMA =
         new Schema(
@@ -193,6 +211,11 @@ enum ModelCommand {
     }
 
     @Override
+    public boolean mayRepeatRows() {
+      return true;
+    }
+
+    @Override
     public boolean mayBeTheOnlyCopy() {
       return true;
     }
@@ -203,8 +226,8 @@ enum ModelCommand {
     }
 
     @Override
-    public Optional<List<Group>> unitsAddedSince(Map<String, String> earlier) {
-      return SourceSnapshot.filesAddedSince(earlier, source, "").map(all -> unitsOf(all, bound));
+    public Optional<List<Group>> unitsAddedSince(Map<String, String> earlier, Bound within) {
+      return SourceSnapshot.filesAddedSince(earlier, source, "").map(all -> unitsOf(all, within));
     }
 
     private List<Group> unitsOf(List<FileScanTask> all, Bound within) {

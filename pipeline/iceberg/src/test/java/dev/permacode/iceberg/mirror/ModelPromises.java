@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.types.Types.NestedField;
@@ -43,10 +45,12 @@ final class ModelPromises {
 
   private final ModelLake lake;
   private final boolean daily;
+  private final int daysCaughtUp;
   private final Consumer<String> log;
   private final Map<ModelCommand, Long> published = new EnumMap<>(ModelCommand.class);
 
-  ModelPromises(ModelLake lake, boolean daily, Consumer<String> log) {
+  ModelPromises(ModelLake lake, boolean daily, int daysCaughtUp, Consumer<String> log) {
+    this.daysCaughtUp = daysCaughtUp;
     this.lake = lake;
     this.daily = daily;
     this.log = log;
@@ -81,10 +85,47 @@ final class ModelPromises {
     check(since <= saw.bound.least(), "less was brought up to date than was asked for");
     List<ModelRow> wanted = new ArrayList<>();
     saw.source.stream().filter(row -> row.number(DAY) >= since).forEach(wanted::add);
-    old.stream().filter(row -> row.number(DAY) < since).forEach(wanted::add);
+    if (daysCaughtUp > 0) {
+      checkCaughtUp(saw, before, old, rows, since);
+    }
+    (daysCaughtUp > 0 ? rows : old)
+        .stream().filter(row -> row.number(DAY) < since).forEach(wanted::add);
     sameRows(wanted, rows, idsCopiedBy(saw.command), "rows at a commit");
     checkNothingEmptied(saw, old, rows);
     checkCodes(saw, after, rows);
+  }
+
+  /** Before the bound, rows are only gained, and a copy gains none twice. */
+  private void checkCaughtUp(
+      Sight saw, Table before, List<ModelRow> old, List<ModelRow> rows, long since) {
+    List<Integer> ids = idsCopiedBy(saw.command);
+    Map<String, Long> had = countsBefore(since, old, ids);
+    Map<String, Long> has = countsBefore(since, rows, ids);
+    Map<String, Long> inSource = countsBefore(since, saw.source, ids);
+    had.forEach(
+        (row, count) -> check(has.getOrDefault(row, 0L) >= count, "an older row was lost: " + row));
+    has.forEach(
+        (row, count) ->
+            check(
+                saw.command == ModelCommand.BITMAP
+                    || count <= Math.max(had.getOrDefault(row, 1L), inSource.getOrDefault(row, 1L)),
+                "a row was added twice: " + row));
+    Snapshot last = before.currentSnapshot();
+    String lastBound = last == null ? null : last.summary().get(MirroredTable.REACH);
+    if (lastBound != null && !saw.bound.equals(Bound.ALL)) {
+      long reach = Math.max(saw.bound.least() - daysCaughtUp, Bound.parse(lastBound).least());
+      for (ModelRow row : saw.source) {
+        check(
+            row.number(DAY) < reach || row.number(DAY) >= since || has.containsKey(row.text(ids)),
+            "a row was not caught up with: " + row);
+      }
+    }
+  }
+
+  private static Map<String, Long> countsBefore(long day, List<ModelRow> rows, List<Integer> ids) {
+    return rows.stream()
+        .filter(row -> row.number(DAY) < day)
+        .collect(Collectors.groupingBy(row -> row.text(ids), Collectors.counting()));
   }
 
   /** A run that finds nothing to do vouches for the target as much as one that publishes. */

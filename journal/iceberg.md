@@ -9,7 +9,7 @@ restatements, three kinds of delete, compaction, rollback, published branches an
 
 | Option | |
 |---|---|
-| Remember the last snapshot, and read the changes since | Snapshots expire, so it needs a second way for when that one has gone. Each kind of change needs code of its own. Not built. |
+| Remember the last snapshot, and read the changes since | Snapshots expire, so it needs a second way for when that one has gone. Each kind of change needs code of its own. It was later added [for appends alone](#only-the-new-manifests). |
 | Keep a list of what was done, beside the table | It can't be committed together with the rows, and a rollback of the target makes it wrong. Not built. |
 | **Name each target file for what it was made from, and compare two lists of files** | Chosen. It needs no history, so expiry, rollback and branches need no code. A source's compaction is copied again, and each run reads both tables' manifests. |
 
@@ -103,6 +103,30 @@ meaning to change that no key named, or a state that the model never made. The m
 
 The search for the last erasure had listed every version of the dictionary, in each round of `--follow`. That was found by reading, and went with the third remedy.
 
+## Catching up
+
+A second tester (a model) found that `--since 2d` lost rows in two ways and missed them in a third. After an outage it reached back to the last update, and made all of those partitions match the source.
+
+| Found | Cause |
+|---|---|
+| After the source had been empty for one run, `load` removed every older partition. | An empty source has the time 1970. |
+| A month's bitmaps shrank, though the retention obeyed the manual. | The wider bound reached into the retention, and only a wholly emptied partition was refused. |
+| Rows that were minutes late were never taken in. | It reached back to the last update, and not to where the bound was then. |
+
+The first two ask for a narrower bound and the third for a wider one, so one bound can't serve. A run now has two. From its `--since` on, the target matches the source. Back to where that was at the last update, it only gains units (`CatchUp`).
+
+| Option for a partition there that has lost files and gained others | |
+|---|---|
+| Replace it if the source has no fewer rows | Late rows can hide what retention took. |
+| Leave it alone | A nightly compaction would hide the late rows, in silence. |
+| Take it for whole if the source has an older partition | One row with a wrong date defeats that. |
+| **Keep the old and add the new, for bitmaps** | A union doesn't mind repeats. |
+| **Refuse, for copies of rows** | The new files may be the old rows again, even under another spec. A person names the time. It also stops a sound run whose oldest partition is rewritten just as it leaves the duration. |
+
+A run goes no further back than the last one did, so a partition that the user has left out stays out. The first draft used the last run's bound for that, and not its reach. Then a `bitmap` that ran while `load` was still behind would have ended the catching up. That was found by reading.
+
+The same tester found that `encode --missing error` kept an earlier run's nulls, and that a renamed column made `bitmap` take a partition for emptied. Such files are now stale, and partitions are compared by their fields' ids.
+
 ## Spark
 
 The connector takes a table's mark only for the files that a scan has planned, each by the stamp in its name. Asking whether the current snapshot is ours would have been simpler, but the table can move between
@@ -117,7 +141,7 @@ After every commit to `main`, each row is checked against the source that the ru
 - **Seeds 0 to 399 passed:** 38,636 events, with 10,176 commits to `main`, 8,010 runs inside other runs, 2,582 crashes, 3,812 restores, 1,026 erasures, 387 renames and 188 imports.
   So did seeds 400 to 588, which had 18,142 events and planned on Iceberg's own threads, as a command will. After the remedies above, so did seeds 2000 to 2079. With the guards in place, no seed has failed.
 - **The suite** plays 8 seeds. With the module's other tests and its planted bugs, that took 66 core-seconds.
-- **21 planted bugs** are all caught, each within the first 44 seeds. One, that compacted files are trusted, outlasted a search of several minutes until the model got an event that compacts a whole target and then loses history.
+- **26 planted bugs** are all caught, each within the first 111 seeds. One, that compacted files are trusted, outlasted a search of several minutes until the model got an event that compacts a whole target and then loses history.
 - **The other tests** use SQLite, PostgreSQL 15, and MinIO with keys that the REST server vends. Three runs also race on threads of their own, with SQLite and files on disk.
 
 The model's files are Avro, its bitmaps are rows, and its dictionary is a list with real marks. [Real engines](../verification/tables/README.md) cover the rest.
@@ -126,11 +150,15 @@ The model's files are Avro, its bitmaps are rows, and its dictionary is a list w
 - **Churn:** 8 rounds on format version 2 and 6 on version 3, each with three runs at once, of which two are sent a kill. The latter ended early, since the check itself had not resumed the dictionary after an import.
   In the former, the three engines read the target 32 times while runs were under way, and 24 times after kills. Each time it had just the rows of the snapshot that it named.
 
+- **Other catalogs, with workers:** 8 rounds on format version 2 through the REST server on MinIO, whose keys were new at each load and opened one table, and twice 8 on version 3 in PostgreSQL. Half of the runs were `--on-workers`, and a worker was killed in each round.
+  The engines made 70, 62 and 58 checked reads, and all were right. The awkward tables passed in PostgreSQL too. None of these runs has a duration as `--since`.
+  The first REST run failed, since its keys could list nothing, and a worker lists a folder to see that it holds no keys or backup. The check's policy now allows that within the table, and the manual asks for it.
+
 **Not run:** any hosted catalog, and OAuth beyond the reference server's exchange of a credential for a token. The catalogs that forbid things are our own server, told to.
 
 ## Where the time goes
 
-[The manual](../docs/iceberg.md#speed) has today's figures. All were taken on three cores of a busy host, so the core-seconds are surer than the seconds.
+[The manual](../docs/iceberg.md#speed) has today's figures. Unless it says otherwise, these were taken on three cores of a busy host, so the core-seconds are surer than the seconds.
 
 A table costs an hour 0.11 s more than a folder does, at 3% of its size. The rows take the same path, so that is the metadata's. Spark took 3.4 times as long as the command there, where 5 was the aim.
 It also wrote a column of places for the checker. Its rows are in Snappy, like the command's, and not in Iceberg's slower default.
@@ -147,7 +175,57 @@ Each step still plans both tables afresh, so a first run's metadata grows with t
 
 Commands that name no table start no later. On a cold JVM, `status`, and a `load` and an `encode` of 1,000 rows, took 0.46, 0.67 and 0.59 s, against 0.47, 0.70 and 0.60 s in 0.6.0 (medians of 11, in turns).
 
-**Not measured:** a first run over more than 3.6 times its `--memory`.
+### Only the new manifests
+
+Each round of `--follow` that found a change listed all files of both tables. The profile was flat: names, hashes and Avro.
+
+| Option | |
+|---|---|
+| Keep the parsed manifests in the process | It holds 200,000 entries, still compares them all, and does nothing for a cold command. Not built. |
+| Follow the source's snapshots, and trust those that say `append` | It needs each one in between, and the word of other writers. Not built. |
+| **Compare the two snapshots' lists of manifests** | Chosen. If the delete manifests are the same, and every file that left a manifest is in a new one, the rest are the whole difference. Anything else takes the old way. |
+
+It applies only where the target was already known to match without a look, so it needs no new record. The model has three planted bugs for it, and passed seeds 5000 to 5299.
+
+| Five minutes' files on a table of 100,000, medians of five, one run after the other | Seconds | Core-seconds, with the node's 1.1 |
+|---|---|---|
+| Before | 2.37 | 4.7 |
+| After | 1.01 | 2.6 |
+
+The load's own phases are 0.8 s of that. The manual's earlier 4.8 s was on a busier host, with a dictionary five times as large.
+
+### The noise in the full hour
+
+This is one run on an idle 32-core EPYC, in seconds. Odd hours ran from the right to the left, with no rest. `dd` followed each folder. "Direct" is a table whose files were written around the page cache, by the commit "Try writing a table's files around the page cache", which the next one removes.
+
+| Hour | Table | Folder (its write phase) | `dd` | Direct | Spark |
+|---|---|---|---|---|---|
+| 1 | 3.97 | 2.18 (0.97) | 1.12 | 3.22 | 7.30 |
+| 2 | 4.06 | 2.18 (0.91) | 1.57 | 5.58 | 6.54 |
+| 3 | 5.67 | 2.33 (0.99) | 1.68 | 8.22 | 6.76 |
+| 4 | 2.70 | 2.82 (1.35) | 1.59 | 6.96 | 6.58 |
+| 5 | 8.41 | 5.08 (3.41) | 2.63 | 2.29 | 8.24 |
+
+- **The slow hours wait.** The table's took 42 to 55 core-seconds whatever their length. The folder's reading and joining stayed at 1.0 to 1.2 s, and only its writing varied, as `dd` did.
+- **The wrong guess was fresh memory.** Direct writes halved the kernel's time, from about 9 core-seconds to 4, and were no quicker or steadier. So they were removed.
+- **That leaves the disk,** which [takes about 10 GB quickly and then crawls](first-load.md#the-disk). Each turn wrote about 8 GB in 15 s. The five hours above that came just after `dd` took 4.0 to 8.4 s.
+- **The order was unfair,** since no folder came just after `dd` or Spark. So the table's 1.74 times the folder may be the order's, and the table's phases were not yet reported. The benchmark now rests before each turn, has `dd` as a turn of its own, and shows those phases. It has not been run so at full size.
+
+**The floor.** Five times Spark's speed is 1.35 s, and `dd` took 1.1 to 2.6 s for the output alone. The nodes flush 1.4 to 2.5 GB more on the same disk. So that goal is out of reach there while the values are copied. The best hours, of 2.2 s, were three times Spark's speed.
+They are the sum of reading, joining and writing, since only each file's first row group is copied before the commit. Copying all of them early would need gaps for the codes, and could save about 0.6 s [E].
+
+**Spark's job is fair, or kind to it.** It is warm, is told which hour to read, writes Snappy into a table with no partitions, and so shuffles nothing for that and flushes nothing. Against it, it writes one more column, of places for the checker. The hour has only the column of ids, and Spark would decode any others, which the command copies unread.
+
+### Other shapes
+
+Eight sources that nobody had tuned to showed two gaps. Each figure is one run.
+
+| | Before | After | Cause |
+|---|---|---|---|
+| `bitmap` of 1,500 partitions | 23.5 s, 25 core-seconds | 3.5 s, 10 | Each unit was a task of its own, one after another, with its flushes and 3 MB of fresh arrays. Small ones now run side by side, and the arrays grow. The two were not timed apart. |
+| `load` of 375 files that share 20 delete files | 19.2 s, 48 core-seconds | 7.8 s, 19 | Each delete file was read again for each data file. A task now keeps them, within a 32nd of the heap. |
+
+What is left of the second is Iceberg's generic reader and writer, and a seventh of it is Hadoop parsing its default settings for each file. Equality deletes are kept too, but each data file still builds its own set of them. That was not timed.
 
 ## Limits
 

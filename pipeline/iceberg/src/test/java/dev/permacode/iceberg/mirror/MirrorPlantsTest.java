@@ -205,7 +205,21 @@ class MirrorPlantsTest {
               "Objects.equals(summary.get(ERASURES), summaryOf(view).get(ERASURES))",
               "true",
               "an erased value",
-              110));
+              110),
+          new Bug(
+              "a compaction passes for late rows",
+              "CatchUp",
+              "!view.mayRepeatRows()",
+              "false",
+              "a row was added twice",
+              56),
+          new Bug(
+              "days that have left the bound gain nothing",
+              "CatchUp",
+              "reach.equals(bound)",
+              "true",
+              "a row was not caught up with",
+              56));
 
   @ParameterizedTest
   @FieldSource("BUGS")

@@ -64,7 +64,7 @@ Three rigs ran side by side on one idle EPYC, and then one alone, which shows th
 ## Early moves
 
 In a load of several parts, the leader asks each node for its pace every 25 ms (`Lookout`). A node that is silent or far behind for 100 ms, or for as long as the move would take, gets a strike if its stand-ins have everything in memory (`EarlyMoves`).
-No stand-in is judged, and at most an eighth of the nodes are avoided, so strikes can't cascade. The simulator's storms reach such moves (`WORK_MOVED_EARLY`), in 26 seeds of 200, and its drill of erasures, imports, renames and restores has loads of two parts.
+No stand-in is judged, and at most an eighth of the nodes are avoided ([or eight](#1000-nodes)), so strikes can't cascade. The simulator's storms reach such moves (`WORK_MOVED_EARLY`), in 26 seeds of 200, and its drill of erasures, imports, renames and restores has loads of two parts.
 
 The aged rig had no strike in 14 healthy hours, on a host that was six times overloaded: `bin/aged-hour --nodes 8 --shrink 100 --writers 8 --kinds usual,uneven --cache 0 --node-cache 3072`, at 116a7fae.
 
@@ -195,6 +195,10 @@ These are two turns of dde8f72d, with every code checked. The machines' traffic 
 | Ten hours | 2.17 (2), 1.93 (1), 2.03 (7), 1.99 (2), 1.50 (1), 2.06 (2), 1.72 (1), 1.81 (2), 1.51 (1), 1.63 (1) | 106 to 147, 72 to 106 |
 | The first after a restart, and nine more | 3.35; 2.17 (2), 1.90 (3), 1.41, 1.59 (3), 1.73 (1), 1.90 (2), 1.64 (3), 1.88 (3), 1.46 (2) | 242, 130; 135 to 198, 74 to 128 |
 | A node frozen; killed; the leader frozen; killed | 1.46; 2.29; 3.25; 2.42 | |
+| f77c00bd: the first load | 54 (2) | 6,560, 4,620 |
+| Its twenty hours, with no strike | 5.54, 3.26, 2.61, 2.21, 2.32, 2.06, 2.31, 2.16, 2.04, 2.27, 2.13, 2.32, 2.12, 2.15, 2.29, 2.04, 1.90, 2.00, 2.77, 1.84 | 161 to 426, 72 to 198 |
+
+f77c00bd had one turn on the same machines, after those two. The medians are 1.85 s and 225 core-seconds, against 2.19 and 266. So these hosts were quicker than those of its earlier 2.7 s, and the gain is a sixth, not a half.
 
 Three more hours had the timeline's recorder, which slows them. This is the quickest, in milliseconds from the command's start.
 
@@ -221,6 +225,20 @@ Three more hours had the timeline's recorder, which slows them. This is the quic
 | The command asked for the newest version twice, with nothing else going on | It does so while the workers choose and write |
 
 **The frozen leader** was replaced after 0.47 s. The writers found the new one 0.37 s later, and it passed over the old one's node after 0.26 more. Staging and the commit took 0.70, telling the writers 0.26, and the codes 0.33. No step was changed.
+
+### 1,000 nodes
+
+The same machines then ran four nodes of `1g` each, with 4,000 shards and 300 million strings, at dde8f72d. Such nodes don't rehearse. The first load took 31 s, with 38 strikes.
+
+| Hour | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Seconds | 13.6 | 10.3 | 14.6 | 8.4 | 5.8 | 6.0 | 6.7 | 5.3 | 6.1 | 6.1 | 4.5 | 5.4 |
+| Strikes | 14 | 4 | 99 | 95 | 37 | 84 | 120 | 89 | 34 | 94 | 39 | 49 |
+| The nodes' core-seconds | 1,335 | 1,282 | 1,076 | 949 | 647 | 726 | 867 | 828 | 584 | 650 | 534 | 540 |
+
+In the last hour nodes and workers used 650 core-seconds, which is 1.3 s of every core before the tunnels' share. The leader, which shares its two cores too, lost the lead in the first load and again in the first hour.
+**Early moves misfired.** The logs' ends show them in bursts over two seconds, and each has all writers send and report again. Hours 5 to 12 cost the nodes 650 to 870 core-seconds with 84 strikes or more, and 530 to 650 with under 50.
+The guess had been that an eighth of the nodes is a safe limit. But when all are short of cores, many are behind at any moment. Now a load makes at most eight such moves, and none while more than eight nodes are behind.
 
 ### Slow nodes
 

@@ -50,7 +50,38 @@ So each node needs less to do for each key: the hour costs 73 to 86 core-seconds
 After the commit the machines mostly wait. Workers that publish into one folder collide, and that tail of 0.6 to 1.2 s would also strike a real `--own-files` load into a shared folder or bucket.
 The two hours of over 7 s were not traced. One of those runs logged disk operations of over half a second.
 
-**What it doesn't say.** No machine here is slower than the others, so the table can't show the wait for the slowest of 250. That question needs real machines, and this table has not been made on them.
+**What it doesn't say.** No machine here is slower than the others, so the table can't show the wait for the slowest of 250. The next table can.
+
+## On 250 machines
+
+This is the standard hour against 3 billion mixed ids at dde8f72d, on 250 virtual machines of two cores, by `bin/fleet-hour --recorded 3`. Every code was checked. Each cell is the median of three hours, which took 2.66, 2.04 and 1.78 s.
+The recorder used 8% of the cores, and the ten hours before it had a median of 1.87 s. The limit is 0.077 s, so the hour took 27 times that: the busiest machine sent 47 MB, at 617 MB/s over loopback. The disk's limit is 0.027 s, and the cores' 0.007.
+
+| Phase | Half had finished, ms | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| Begin | 177 | 193 | 214 | |
+| Read | 250 | 284 | 937 | A slower machine, the same in all three. With its node, it took nine times the processor time for the same rows, and lost as much again to its tunnel and its host |
+| Offer | 1,138 | 1,177 | 1,356 | That machine began later. All the others waited for a slow node's answer |
+| Search | 1,190 | 1,348 | 1,539 | A stand-in, with an eighth more keys, which it got late |
+| Stage | 1,294 | 1,409 | 1,492 | A slower machine |
+| Majority; rebase | 1,473; 1,501 | | | |
+| Commit | 1,578 | 1,588 | 1,611 | |
+| Codes | 1,847 | 1,939 | 1,967 | Slower machines |
+| Write | 1,881 | 1,975 | 2,003 | Slower machines |
+
+| Up to the 90% mark | Share of the cores, % |
+|---|---|
+| Computing, in user code; in the kernel | 11.3; 1.4 |
+| Compilers; collector | 2.3; 0.2 |
+| Sending and receiving, in our threads | 2.5 |
+| Waiting for the disk | 0.8 |
+| The tunnels that carry the machines' traffic, and other processes; the recorder; stolen | 16; 8; 1.2 |
+| Idle for searches; for slower workers | 21.6; 10.3 |
+| Idle for the command's start | 7.7 |
+| Idle for staging; the commit; codes | 4.4; 3.8; 4.7 |
+| Idle in reading and writing | 3.1 |
+
+**What it says.** These machines mostly wait, and for a few slow ones. Every writer needs every node, so one slow node makes all of them late, and the tail hides before the half mark. [That entry](fleet-hour.md#what-250-machines-showed) has what was changed for it.
 
 ## The machines
 
@@ -59,7 +90,7 @@ The command and its local worker have no cores of their own, and their time show
 
 Sixteen such machines are not 250. They share one disk and one memory bus, their network has no latency, and each has 16 times the rows, so its pieces are far larger. The table shows the costs that grow with the rows, and understates those that grow with the machines.
 
-They also share one `--out` folder, where real machines each have their own. Workers that collide when they publish there sleep for a random time, so the tail of `write`, and the idle time in it, are overstated.
+They also share one `--out` folder, where real machines each have their own. Workers publish there [one after another](fleet-hour.md#parts-that-share-an-output-folder), so the tail of `write`, and the idle time in it, are overstated.
 We tried `--out /proc/self/cwd/...`, which is another folder in each worker. In one small run on three machines the last writer was then 14 ms late, where other runs had 50 to 200. But no local worker takes a command with such a path,
 and the cold command began the load after 0.95 s in place of 0.2. That distorts the hour too, so it was not kept. A mount namespace for each worker would have neither fault, but needs privileges.
 

@@ -322,6 +322,20 @@ final class BitmapTablesTest extends Workbench {
   }
 
   @Test
+  void onlyAFolderThatIsPlainlyOutsideTheRangeNeedsNoTable() throws Exception {
+    String hour = "hour=2026-09-01T07:00";
+    table(write("rows/" + hour + "/a.csv", "code\n1\n"), "t/" + hour);
+    write("rows/hour=2026-09-01T08:00/a.csv", "code\n2\n");
+    assertThat(count("t", "--require=" + hour, "--made-from=rows")).isEqualTo("1\n");
+    for (String unclear : List.of("hour=07", "hour=2026-09-01")) {
+      Path late = folder.resolve(write("rows/" + unclear + "/a.csv", "code\n3\n"));
+      cli.run("count", "t", "--require=" + hour, "--made-from=rows")
+          .failed(1, "no table sums up", unclear);
+      Files.delete(late);
+    }
+  }
+
+  @Test
   void aRequiredRangeIsRefusedIfAnHourIsMissingOrStale() throws Exception {
     for (String hour : List.of("05/hour=22", "05/hour=23", "06/hour=22", "07/hour=22")) {
       String code = hour.replaceAll("\\D", "").substring(1);

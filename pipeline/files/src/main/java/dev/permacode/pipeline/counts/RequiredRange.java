@@ -79,6 +79,12 @@ public record RequiredRange(String column, Unit unit, long first, long last) {
         .orElse(-1);
   }
 
+  /** A name that it can't read may stand for any step, as may a day among hours. */
+  boolean rulesOut(String cell) {
+    boolean isCoarser = unit == Unit.HOUR && DATE.matcher(cell).matches();
+    return !isCoarser && stepOf(unit, cell).isPresent() && placeOf(cell) < 0;
+  }
+
   String textAt(long place) {
     long step = first + place;
     return switch (unit) {

@@ -230,7 +230,7 @@ public record Requirements(
               byte[] value = folder == null ? null : Partition.valueOf(folder);
               return folder == null
                   || (value != null
-                      && range.placeOf(new String(value, StandardCharsets.ISO_8859_1)) >= 0);
+                      && !range.rulesOut(new String(value, StandardCharsets.ISO_8859_1)));
             });
   }
 }

@@ -320,7 +320,7 @@ public final class Turns implements RequestGate {
     public void awaitLookup(long rows, long bytes) {
       long weight = weightOf(rows, bytes);
       synchronized (Turns.this) {
-        if (roomForAnswers.availablePermits() - weight >= allRoom / 4 * 3
+        if (roomForAnswers.availablePermits() - weight >= allRoom * 3L / 4
             && takeRoom((int) weight)) {
           deal();
         }

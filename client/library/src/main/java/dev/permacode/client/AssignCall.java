@@ -71,7 +71,7 @@ final class AssignCall {
         kept.addAll(cells, row, row + 1);
       }
     }
-    return new Rows(kept.typedLike(cells), invalid.cardinality());
+    return new Rows(kept, invalid.cardinality());
   }
 
   /** A cell that the rule can't even read fails its whole batch, so halves are tried to find it. */
@@ -96,7 +96,7 @@ final class AssignCall {
   private static Strings slice(Strings cells, int from, int to) {
     Strings some = new Strings();
     some.addAll(cells, from, to);
-    return some.typedLike(cells);
+    return some;
   }
 
   void complete(Codes codes, long invalid, Snapshot version) {

@@ -89,8 +89,7 @@ public final class Assigner {
     copy.addAll(values, 0, values.count());
     room.acquire(bytes);
     AssignCall call =
-        new AssignCall(
-            copy.typedLike(values), onInvalid == OnInvalid.NULL, List.of(), context.newDeadline());
+        new AssignCall(copy, onInvalid == OnInvalid.NULL, List.of(), context.newDeadline());
     var unused = call.answer.whenComplete((answer, failure) -> room.release(bytes));
     if (weight > HEAVIEST_TO_SEND) {
       ownLoads.add(List.of(call));

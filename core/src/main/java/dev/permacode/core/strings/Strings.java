@@ -28,8 +28,10 @@ public final class Strings {
   private int count;
   private @Nullable BitSet nulls;
 
-  /** How many of the values are known to be text. */
-  private int texts;
+  /** So many of the first values are known to be text, as are those in {@link #laterTexts}. */
+  private int textsAtStart;
+
+  private @Nullable BitSet laterTexts;
 
   /** The words of each value's {@link Label}, as far as any has one. */
   private long @Nullable [] labels;
@@ -114,6 +116,9 @@ public final class Strings {
     int length = source.length(index);
     int start = extend(length);
     Bytes.copy(source.bytes, source.start(index), bytes, start, length);
+    if (source.isText(index)) {
+      markAsText(count - 1);
+    }
     if (source.labels != null) {
       setLabel(count - 1, source.label(index));
     }
@@ -172,23 +177,28 @@ public final class Strings {
       throw PermacodeException.invalid("A value holds half of a UTF-16 surrogate pair.");
     }
     add(encoded, 0, encoded.length);
-    texts++;
+    markAsText(count - 1);
   }
 
   /** Says that the values so far are from a column of text, and not of bytes. Returns this. */
   public Strings markAsText() {
-    texts = count - nullCount();
+    textsAtStart = count;
     return this;
   }
 
-  /** Whether every value was added as a {@link String}, or has been marked as text. */
-  public boolean isText() {
-    return texts + nullCount() == count;
+  /** The same for one value. The mark goes with it through {@code add} and {@link #addAll}. */
+  public void markAsText(int index) {
+    if (index == textsAtStart) {
+      textsAtStart++;
+    } else {
+      laterTexts = laterTexts == null ? new BitSet() : laterTexts;
+      laterTexts.set(index);
+    }
   }
 
-  /** Marks a copy of the other list's values as text, if those are. Returns this. */
-  public Strings typedLike(Strings original) {
-    return original.isText() ? markAsText() : this;
+  /** Whether the value was added as a {@link String}, or has been marked as text. */
+  public boolean isText(int index) {
+    return index < textsAtStart || (laterTexts != null && laterTexts.get(index));
   }
 
   public void addNull() {
@@ -264,6 +274,16 @@ public final class Strings {
     for (int i = from; source.nulls != null && i < to; i++) {
       if (source.nulls.get(i)) {
         markNull(count + i - from);
+      }
+    }
+    if (textsAtStart == count && to <= source.textsAtStart) {
+      textsAtStart += to - from;
+    } else {
+      int end = source.laterTexts == null ? Math.min(to, source.textsAtStart) : to;
+      for (int i = from; i < end; i++) {
+        if (source.isText(i)) {
+          markAsText(count + i - from);
+        }
       }
     }
     count += to - from;
@@ -366,7 +386,8 @@ public final class Strings {
   /** Empties the list and keeps its memory. */
   public void clear() {
     count = 0;
-    texts = 0;
+    textsAtStart = 0;
+    laterTexts = null;
     nulls = null;
     labels = null;
   }

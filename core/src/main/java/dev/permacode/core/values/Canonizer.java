@@ -6,6 +6,7 @@ import dev.permacode.core.strings.Strings;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,25 +52,30 @@ public final class Canonizer {
    * of the kind is <em>invalid</em>: its row is told of, and becomes a null.
    */
   public Strings values(Strings cells, IntConsumer invalid) {
-    return values(cells, invalid, UnaryOperator.identity());
+    return values(cells, invalid, doubts -> Set.of(), doubts -> Set.of());
   }
 
   /**
-   * Like {@link #values(Strings, IntConsumer)}, for a dictionary that may settle a suspicion.
+   * Like {@link #values(Strings, IntConsumer)}, for a dictionary that may settle a doubt.
    *
-   * @param notHeld of cells that may be raw UUIDs or text, gives those whose UUID has no code
+   * @param heldAsUuid of cells of 16 bytes, gives those whose UUID has a code
+   * @param heldAsIs gives those whose own bytes have one
    */
-  public Strings values(Strings cells, IntConsumer invalid, UnaryOperator<Set<String>> notHeld) {
+  public Strings values(
+      Strings cells,
+      IntConsumer invalid,
+      UnaryOperator<Set<String>> heldAsUuid,
+      UnaryOperator<Set<String>> heldAsIs) {
     int row = kind == ValueKind.BYTES && nulls.length == 0 ? cells.count() : nextToChange(cells, 0);
     if (row == cells.count()) {
       return cells;
     }
     Strings values = new Strings(cells.count(), cells.totalBytes());
     values.addAll(cells, 0, row);
-    Set<String> suspects = kind == ValueKind.UUID ? RawCells.textsIn(cells) : Set.of();
-    Set<String> texts = suspects.isEmpty() ? suspects : notHeld.apply(suspects);
+    IntPredicate isNoUuid =
+        kind == ValueKind.UUID ? RawCells.noUuidsIn(cells, heldAsUuid, heldAsIs) : any -> false;
     while (row < cells.count()) {
-      byte[] text = canonical(cells, row, texts);
+      byte[] text = canonical(cells, row, isNoUuid);
       if (text == null && !isNull(cells.bytes(), cells.start(row), cells.length(row))) {
         invalid.accept(row);
       }
@@ -85,10 +91,10 @@ public final class Canonizer {
     return values;
   }
 
-  private byte @Nullable [] canonical(Strings cells, int row, Set<String> texts) {
+  private byte @Nullable [] canonical(Strings cells, int row, IntPredicate isNoUuid) {
     if (kind == ValueKind.UUID && cells.length(row) == Uuids.BYTES) {
       String cell = Cells.of(cells, row);
-      return texts.contains(cell) || isNull(cells.bytes(), cells.start(row), Uuids.BYTES)
+      return isNoUuid.test(row) || isNull(cells.bytes(), cells.start(row), Uuids.BYTES)
           ? null
           : Cells.bytes(rule.write(Uuids.ofRaw(cell)));
     }

@@ -1,13 +1,16 @@
 package dev.permacode.core.values;
 
 import dev.permacode.core.strings.Strings;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Tells raw UUIDs from text of 16 bytes, each by its own bytes and its column's type, so that no
- * value's code depends on the rows that come with it. A UUID that has a version is never text. In a
- * column of bytes, one random digest in 700 million is (journal/values.md).
+ * value's code depends on the rows that come with it. In a column of bytes no UUID that has a
+ * version is text, and only one random digest in 700 million is (journal/values.md).
  */
 final class RawCells {
   /** One more would make text of four times as many digests. */
@@ -22,21 +25,41 @@ final class RawCells {
 
   private RawCells() {}
 
-  /** The cells of 16 bytes that read as text. */
-  static Set<String> textsIn(Strings cells) {
-    Set<String> texts = new LinkedHashSet<>();
-    byte[] bytes = cells.bytes();
-    boolean isTextColumn = cells.isText();
+  /**
+   * The rows of 16 bytes that are no UUIDs: text, and whatever an alter has given up as junk, which
+   * would get a second code. A cell whose UUID is held is always that UUID.
+   */
+  static IntPredicate noUuidsIn(
+      Strings cells, UnaryOperator<Set<String>> heldAsUuid, UnaryOperator<Set<String>> heldAsIs) {
+    BitSet texts = new BitSet();
+    Set<String> doubted = new LinkedHashSet<>();
     for (int row = 0; row < cells.count(); row++) {
-      int start = cells.start(row);
-      if (cells.length(row) == Uuids.BYTES
-          && !Uuids.hasVersion(bytes, start)
-          && !Uuids.isGuid(bytes, start)
-          && (isWords(bytes, start) || (isTextColumn && isReadable(bytes, start)))) {
-        texts.add(Cells.of(cells, row));
+      if (isText(cells, row)) {
+        texts.set(row);
+        doubted.add(Cells.of(cells, row));
+      } else if (cells.length(row) == Uuids.BYTES
+          && !Uuids.isRaw(cells.bytes(), cells.start(row))) {
+        doubted.add(Cells.of(cells, row));
       }
     }
-    return texts;
+    if (!doubted.isEmpty()) {
+      doubted.removeAll(heldAsUuid.apply(doubted));
+    }
+    if (doubted.isEmpty()) {
+      return row -> false;
+    }
+    Set<String> givenUp = heldAsIs.apply(doubted);
+    return row -> (texts.get(row) ? doubted : givenUp).contains(Cells.of(cells, row));
+  }
+
+  private static boolean isText(Strings cells, int row) {
+    byte[] bytes = cells.bytes();
+    int start = cells.start(row);
+    return cells.length(row) == Uuids.BYTES
+        && ((cells.isText(row) && isReadable(bytes, start))
+            || (!Uuids.hasVersion(bytes, start)
+                && !Uuids.isGuid(bytes, start)
+                && isWords(bytes, start)));
   }
 
   private static boolean isReadable(byte[] bytes, int start) {

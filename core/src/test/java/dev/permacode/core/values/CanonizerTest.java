@@ -163,12 +163,16 @@ final class CanonizerTest {
 
   @Test
   void inAColumnOfTextAllThatIsReadableIsInvalid() {
-    Strings cells = Strings.of(Arrays.asList("NotAvailable(12)", null, "{\"uid\": \"Ab12\"} "));
+    Strings cells = Strings.of(Arrays.asList("client \u00e9tranger", null, "{\"uid\": \"Ab12\"} "));
     BitSet invalid = new BitSet();
     new Canonizer(UUIDS).values(cells, invalid::set);
     assertThat(invalid.stream()).containsExactly(0, 2);
 
     Cells.add(RulingTest.raw(UUID), cells);
+    Strings copy = new Strings();
+    Cells.add(UUID, copy);
+    copy.addAll(cells, 0, 4);
+    assertThat(new Canonizer(UUIDS).values(copy, row -> {}).nullCount()).isEqualTo(3);
     assertThat(new Canonizer(UUIDS).values(cells.markAsText(), row -> {}).text(3)).isEqualTo(UUID);
   }
 

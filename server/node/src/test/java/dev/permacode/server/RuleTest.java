@@ -23,6 +23,7 @@ import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
@@ -371,8 +372,19 @@ class RuleTest {
     Strings text = of("NotAvailable(12)");
     assertThat(users.getOrAssign(text).invalid()).isEqualTo(1);
     Strings bytes = new Strings();
-    bytes.add(text, 0);
-    assertThat(users.getOrAssign(bytes).invalid()).isZero();
+    bytes.add(text.bytes(), 0, text.length(0));
+    bytes.addAll(of("NotAvailable(34)"), 0, 1);
+    assertThat(users.getOrAssign(bytes).codes().array()).containsExactly(1, Codes.NONE);
+  }
+
+  @Test
+  void junkThatAnAlterGaveUpGetsNoSecondCodeAsBytes() {
+    Strings cells = of(lower(1));
+    Cells.add("{{AdvertiserID}}", cells);
+    Dictionary users = create(BYTES);
+    users.load(cells);
+    users.alter(rule -> rule.withKind(ValueKind.UUID).withMaxInvalid(Fraction.parse("50%")));
+    assertThat(users.load(cells).codes().has(1)).isFalse();
   }
 
   @Test

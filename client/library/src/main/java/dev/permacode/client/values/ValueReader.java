@@ -45,7 +45,7 @@ public final class ValueReader {
 
   /** See {@link Canonizer#values}. */
   public Strings values(Strings cells, IntConsumer invalid) {
-    Strings canonical = canonizer.values(cells, invalid, this::notHeld);
+    Strings canonical = canonizer.values(cells, invalid, this::heldAsUuid, this::heldAsIs);
     return rule.hasOneSpelling() ? canonical : asHeld(canonical);
   }
 
@@ -58,14 +58,25 @@ public final class ValueReader {
     return version.head().version() > 0;
   }
 
-  private Set<String> notHeld(Set<String> rawCells) {
+  private Set<String> heldAsUuid(Set<String> rawCells) {
     Strings canonical = new Strings();
     rawCells.forEach(cell -> Cells.add(rule.write(Uuids.ofRaw(cell)), canonical));
-    Codes codes = lookups.encode(version.head(), asHeld(canonical));
-    List<String> cells = List.copyOf(rawCells);
-    return IntStream.range(0, cells.size())
-        .filter(row -> !codes.has(row))
-        .mapToObj(cells::get)
+    return withCodes(rawCells, asHeld(canonical));
+  }
+
+  private Set<String> heldAsIs(Set<String> cells) {
+    Strings exact = new Strings();
+    cells.forEach(cell -> Cells.add(cell, exact));
+    return withCodes(cells, exact);
+  }
+
+  /** {@code strings} has one for each of the cells, in their order. */
+  private Set<String> withCodes(Set<String> cells, Strings strings) {
+    Codes codes = lookups.encode(version.head(), strings);
+    List<String> all = List.copyOf(cells);
+    return IntStream.range(0, all.size())
+        .filter(codes::has)
+        .mapToObj(all::get)
         .collect(Collectors.toSet());
   }
 

@@ -3,6 +3,7 @@ package dev.permacode.core.protocol;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -11,13 +12,13 @@ import java.util.stream.IntStream;
  * @param bytes the cells, end to end
  * @param spans for each row its cell's length plus one, or 0 for a null
  * @param invalidAsNull whether invalid cells become nulls, however many they are
- * @param isText as in {@link Strings#isText}
+ * @param texts a bit for each row that {@linkplain Strings#isText is text}
  */
 public record CallRows(
     @Tag(1) byte[] bytes,
     @Tag(2) int[] spans,
     @Tag(3) boolean invalidAsNull,
-    @Tag(4) boolean isText) {
+    @Tag(4) byte[] texts) {
   private static final int BYTES_PER_ROW = 16;
   private static final int BYTES_PER_CALL = 512;
 
@@ -35,13 +36,15 @@ public record CallRows(
   }
 
   public static CallRows of(Strings cells, boolean invalidAsNull) {
+    BitSet texts = new BitSet(cells.count());
+    IntStream.range(0, cells.count()).filter(cells::isText).forEach(texts::set);
     return new CallRows(
         Arrays.copyOf(cells.bytes(), cells.totalBytes()),
         IntStream.range(0, cells.count())
             .map(row -> cells.isNull(row) ? 0 : cells.length(row) + 1)
             .toArray(),
         invalidAsNull,
-        cells.isText());
+        texts.toByteArray());
   }
 
   /** About how many bytes of heap one copy of a waiting call takes. */
@@ -64,6 +67,7 @@ public record CallRows(
         at += span - 1;
       }
     }
-    return isText ? cells.markAsText() : cells;
+    BitSet.valueOf(texts).stream().filter(row -> row < spans.length).forEach(cells::markAsText);
+    return cells;
   }
 }

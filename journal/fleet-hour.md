@@ -229,6 +229,7 @@ Three more hours had the timeline's recorder, which slows them. This is the quic
 ### 1,000 nodes
 
 The same machines then ran four nodes of `1g` each, with 4,000 shards and 300 million strings, at dde8f72d. Such nodes don't rehearse. The first load took 31 s, with 38 strikes.
+f77c00bd did not finish that load on these machines, since a node was silent for 5 s. So there is no older figure in turns.
 
 | Hour | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|

@@ -126,6 +126,8 @@ The first two ask for a narrower bound and the third for a wider one, so one bou
 A run goes no further back than the last one did, so a partition that the user has left out stays out. The first draft used the last run's bound for that, and not its reach. Then a `bitmap` that ran while `load` was still behind would have ended the catching up. That was found by reading.
 
 The same tester found that `encode --missing error` kept an earlier run's nulls, and that a renamed column made `bitmap` take a partition for emptied. Such files are now stale, and partitions are compared by their fields' ids.
+`count` read one file to check a condition's type, and gave 0 for a mistyped day if that file had only null times. It now reads one with a value. And no catalog's connection had a time limit, so a silent one stopped `--follow` for good.
+Two finds are open. `--max-new` holds for each of a step's loads, where the manual said for the step. And Iceberg's own planner fails on a delete file whose partition column was promoted and then dropped.
 
 ## Spark
 

@@ -8,6 +8,9 @@ import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +36,8 @@ import org.apache.iceberg.rest.RESTSessionCatalog;
 
 /** An open catalog. It fails only with a {@link PermacodeException} that holds no secret. */
 public final class TableCatalog implements Closeable {
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(60);
+
   private final String name;
   private final SecretFilter secrets;
   private final Catalog catalog;
@@ -65,9 +70,24 @@ public final class TableCatalog implements Closeable {
     return opened.ask(
         "be opened",
         () -> {
-          catalog.initialize(settings.name(), settings.values());
+          catalog.initialize(settings.name(), withTimeLimits(settings.values()));
           return opened;
         });
+  }
+
+  /** Without them a connection that has gone silent, as after a failover, is waited on for ever. */
+  private static Map<String, String> withTimeLimits(Map<String, String> given) {
+    Map<String, String> settings = new HashMap<>(given);
+    String uri = given.getOrDefault("uri", "");
+    if (uri.startsWith("jdbc:postgresql:")) {
+      settings.putIfAbsent("jdbc.socketTimeout", Long.toString(LONGEST_SILENCE.toSeconds()));
+    } else if (uri.startsWith("http")) {
+      for (String wait : List.of("connection", "socket")) {
+        settings.putIfAbsent(
+            "rest.client." + wait + "-timeout-ms", Long.toString(LONGEST_SILENCE.toMillis()));
+      }
+    }
+    return settings;
   }
 
   private static FileIO filesOfATable(SessionContext session, Map<String, String> settings) {

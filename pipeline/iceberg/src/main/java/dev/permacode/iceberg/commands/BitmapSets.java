@@ -19,9 +19,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.types.Type;
 
@@ -64,21 +67,37 @@ public record BitmapSets(TableInputs files, List<SourceSnapshot> sources) implem
               .flatMap(it -> Period.named(table, it.column()).stream())
               .distinct()
               .toList();
-      // One file is read whatever the question, so that a value of the wrong type is still refused.
-      files.stream().limit(1).forEach(file -> entries.add(new TableInputs.Entry(read, file)));
+      Set<FileScanTask> samples = samplesOf(files, periods);
       files.stream()
-          .skip(1)
           .filter(
               file ->
-                  periods.stream()
-                      .noneMatch(
-                          it ->
-                              it.divides(file)
-                                  && question.rulesOut(
-                                      it.name(), it.textOf(file).orElse(null), merging)))
+                  samples.contains(file)
+                      || periods.stream()
+                          .noneMatch(
+                              it ->
+                                  it.divides(file)
+                                      && question.rulesOut(
+                                          it.name(), it.textOf(file).orElse(null), merging)))
           .forEach(file -> entries.add(new TableInputs.Entry(read, file)));
     }
     return new BitmapSets(new TableInputs(entries, spillFolder), sources);
+  }
+
+  /**
+   * These are read whatever the question, so that a value of the wrong type is still refused. A
+   * null shows no type, so each period has a file with a value.
+   */
+  private static Set<FileScanTask> samplesOf(List<FileScanTask> files, List<Period> periods) {
+    Set<FileScanTask> samples = Collections.newSetFromMap(new IdentityHashMap<>());
+    files.stream().limit(1).forEach(samples::add);
+    for (Period period : periods) {
+      files.stream()
+          .filter(file -> file.file().recordCount() > 0)
+          .filter(file -> period.divides(file) && period.textOf(file).isPresent())
+          .limit(1)
+          .forEach(samples::add);
+    }
+    return samples;
   }
 
   private static TableColumn bitmapsOf(PinnedTable table, String name) {

@@ -139,6 +139,21 @@ final class TableBitmapsTest extends TableWorkbench {
   }
 
   @Test
+  void aMistypedDayIsRefusedThoughSomeRowsHaveNoTime() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann");
+    for (long id = 1; id <= 2; id++) {
+      bitmap("--since", "all").succeeded();
+      TestLake.append(
+          lake.table("events"),
+          TestLake.EVENTS,
+          List.of(TestLake.row(TestLake.EVENTS, id, "bob", "spring", null)));
+    }
+    bitmap("--since", "all").succeeded();
+    cli.run("count", name("users"), "--where", "ts_day=20260131").failed(1, "20260131");
+  }
+
+  @Test
   void aPartitionIsTheSameOneOnceItsColumnIsRenamed() throws Exception {
     lake.createEvents();
     lake.addEvents(0, "spring", "ann", "bob");

@@ -251,7 +251,7 @@ A voter that can't reach the witness asks another to raise the term for it. Afte
 - **One restored voter, with the witness restored too, can go unnoticed.** Let A and B hold a confirmed version, and C lack it. A falls silent, and B and the witness go back to snapshots that keep the files' times of birth.
   B then fenced. If no running node remembered the version, its codes were given again. 0.6.0 waited for A, as it did after every restart. [Most such restores are noticed now](#a-witness-that-has-gone-back), but not all.
 - **A moved log is fetched entry by entry.** If it alone holds the position, and has a snapshot past the others' logs, an operator must run `resume --nothing-lost`.
-- **Five voters on copied folders, one of them emptied, elect no leader** until `resume --nothing-lost`. In 0.6.0 they elected one, which served reads and stopped loads until the same command. The fault check's cold starts now run it at every size.
+- **Five voters on folders copied to new addresses, one of them emptied, elect no leader** until `resume --nothing-lost`. In 0.6.0 they elected one, which served reads and stopped loads until the same command. At their old addresses they serve pinned reads again. The fault check's cold starts now run it at every size.
 - While the witness is down, deletions, new nodes, backups and the end of a drain wait.
 
 ### What the second reading found
@@ -313,6 +313,8 @@ The model has one backup, no relatives, and no restore of a cluster's disks. It 
 | `TakeoverStormTest`, 100 seeds | 378 takeovers, and no code with two values |
 | Real clusters of five earlier releases, killed at each of three first starts | Every code was kept, and a fence then worked. |
 
-A search of `holds_heads` with four entries, one election and two restores found no violation in 20,820,088 states. The other large searches of `fence.pml` were not repeated after `holds_heads` and `cuts_only` replaced their first forms. With `rosters.pml` and `witness.pml` gone, the rules on silent seeds and on holds have tests but no model.
+A search of `holds_heads` with four entries, one election and two restores found no violation in 20,820,088 states. The other 16 large searches of `fence.pml` were repeated after `holds_heads` and `cuts_only` replaced their first forms. Fifteen found no violation, in up to 23 million states. That of `resume` with rule 4 is now **incomplete**: it found none in 96 million states, cut at a depth of 9,999, and ran out of 10 GB. `check --deep` has a smaller form of it, which has not been run.
+
+With `rosters.pml` and `witness.pml` gone, the rules on silent seeds and on holds have tests but no model.
 
 `Room.areVerified`, the wait of a full disk, has no planted bug. `ActsOnlyOnceWitnessed` takes the catalog as it is when a record is sent, so it can't see a position that is too early.

@@ -21,7 +21,7 @@ None of these was timed, since a Join that changes something is rare.
 
 | Option | |
 |---|---|
-| Count starts in the folder, and refuse a lower count than the catalog's | A sync and a log entry at every start, where an unchanged node now needs neither. An old disk must be let in, so a low count can't be refused. And a copy of a running node has the same count. |
+| Count starts in the folder, and refuse a lower count than the catalog's | A sync and a log entry at every start, where an unchanged node then needed neither. (It has since come to need the entry.) An old disk must be let in, so a low count can't be refused. And a copy of a running node has the same count. |
 | A random id for each folder, beside the member's | A copy has that too. It would tell a replaced disk from its predecessor, which nothing here needs: both catch up before they answer. |
 | The Join names the revision that its sender last saw | A thousand nodes that start together would void each other's Joins. |
 | Refuse while the member answers pulses | A holder that is starting answers none, and a node restarted under another spelling of its address would be its own rival. |

@@ -33,6 +33,11 @@ address that accepts. That doubles the connects, but only for names with several
 
 Taking turns would have broken large replies, which are claimed over a second connection: that could reach another node. Claims now go to the IP address that gave the ticket.
 
+## An address that has fallen silent
+
+After all nodes had restarted at new addresses, callers spent 2.5 s on connections to the old ones, which swallowed their packets. Shortening the timeout would also fail peers that are only busy.
+So until a peer has told its name, the transport looks that name up again every 250 ms, and gives the connection up if the name no longer stands for its address.
+
 ## Java's cache
 
 `networkaddress.cache.ttl` is one setting for the whole JVM, and is read once. The command's own processes set it, and the negative one, to a second. They set the security

@@ -48,27 +48,47 @@ Each change's own gain, in `ZonesTest`, where the usual median is 76 ms of simul
 After that hour the rack is rebuilt only if the other disks would then be at most 80% full. A new leader has never heard the absent nodes' sizes, so it scales the bytes of the running nodes by the strings that each holds.
 Once it has begun it doesn't look again, since copies under way would otherwise call themselves off. A shard that loses its majority meanwhile is rescued after 10 s, as before. A change of leader starts the hour again.
 
+## A slow witness
+
+A load begins on the head. It used to wait until the witness had that, so beside another writer it paid for the rest of that writer's round as well as its own. Now it begins at once, since no code is shown before
+its own commit is witnessed, and only `Load.base()` waits. No load begins on a resume that the record lacks: [the model](fence.md) has a counterexample.
+
+With two writers and a witness of 200 ms, the median fell from 0.356 s to 0.302 on three busy cores, one run each, with other changes to small loads in between. The earlier 0.77 s was of MinIO 2025-01-20, where a commit takes a write and then a read of the label.
+Such a store can't come under 0.4 s, and was not timed again.
+
+## All restart
+
+On three busy cores the gap was 8.5 s, and is 6.3, one run each. The trace of the first:
+
+| Step | Seconds | Change |
+|---|---|---|
+| Stopping | 1.6 | The leader spent 1.0 on seeking an heir among stopped followers. It no longer waits for those that refuse. |
+| The story's pause | 2 | |
+| From the JVMs' start to a leader | 1.9 | None |
+| Connections to the old addresses | 2.5 | [Given up once the name has moved](names.md#an-address-that-has-fallen-silent) |
+
+The target of 5 s is still missed, if the stopping and the pause count. From the nodes' start it takes 3.0 to 3.2 s on idle cores.
+
 ## Measured on real nodes
 
-Each node had a network namespace, with 2 ms between zones, default timers, and real loss and delay of packets. Two writers made loads of 60 rows through a gateway, beside two readers, and every answer was checked against the final export.
-There were no large loads. Everything shared four cores of a very busy machine, and each figure is one run. That rig is not in this repository. The fault check's trials `zones-of-one` and `zones-of-two` tell most of its stories, and time nothing.
+[Performance](../docs/performance.md#when-a-zone-fails) has the figures of `bin/faults time`. Its three runs had 45 faults, 9,762 confirmed loads and 31,209 reads, and no violation.
+It plays a lost packet as a delay of 200 ms. An earlier rig had a network namespace for each node, with 2 ms between zones and real loss of packets. It ran once, on four very busy cores, before the two changes above:
 
-| Failure | 0.6.0 | Three nodes | Six nodes, five voters | Target |
-|---|---|---|---|---|
-| A zone is down and another voter restarts: from its being up to a load | Until `give-up` | 3.5, 3.9 s | 3.0 s; 0.5 if a majority ran on | 5 |
-| One voter gets a new volume while another restarts | Until `give-up` | 3.0 s | | 5 |
-| The leader's zone can't reach the witness: the longest gap | 26 s, or for good | 6.4 s | 6.7 s | 10 |
-| One link is cut: the median, against the calm before it | Up to 20 times | 0.8 to 1.4 times in five placements, after a gap of 1.1 to 2.8 s | 1.0 times, after 2.2 s | 1.5 |
-| Another zone loses a fifth of its packets | 6 times | 1.3 times the calm after it | 1.05 | 1.5 |
-| Another zone is 60 ms away | 2.3 times | 1.05 | 1.1 | 1.5 |
-| A witness of 200 ms: a small load; "latest" | 1.3 s; 0.74 | **0.77 s**; 0.018, as in calm | | 0.35; as with none |
-| All stop, and start 2 s later at new addresses: the longest gap | 9 to 19 s | **11.7, 11.9 s**, of which 4.3 and 5.0 came after all were up | | 5 |
+| Failure | 0.6.0 | Three nodes | Six nodes, five voters |
+|---|---|---|---|
+| A zone is down and another voter restarts: from its being up to a load | Until `give-up` | 3.5, 3.9 s | 3.0 s; 0.5 if a majority ran on |
+| One voter gets a new volume while another restarts | Until `give-up` | 3.0 s | |
+| The leader's zone can't reach the witness: the longest gap | 26 s, or for good | 6.4 s | 6.7 s |
+| One link is cut: the median, against the calm before it | Up to 20 times | 0.8 to 1.4 times in five placements, after a gap of 1.1 to 2.8 s | 1.0 times, after 2.2 s |
+| Another zone loses a fifth of its packets | 6 times | 1.3 times the calm after it | 1.05 |
+| Another zone is 60 ms away | 2.3 times | 1.05 | 1.1 |
+| A witness of 200 ms, on MinIO: a small load; "latest" | 1.3 s; 0.74 | 0.77 s; 0.018, as in calm | |
+| All stop, and start 2 s later at new addresses: the longest gap | 9 to 19 s | 11.7, 11.9 s | |
 
-Two rows are missed:
+A replaced machine reads evenly from every node that shares its shards, but the ring makes those only four, on purpose. With `bin/bench rebuild --scale 0.4` it filled at 750, 864 and 840 MB/s, where the disk wrote 2,367, 2,632 and 2,170.
+That misses half. Each byte is [read back before it counts](catching-up.md#reading-back-later), and writing with reading ran at 1,416, 1,492 and 1,035. The sources shared that disk. A time limit ended the run during its last `verify`.
 
-- **The slow witness** was MinIO 2025-01-20, where a commit takes a write and then a read of the label. The two writers also wait for each other's round, so a load took nearly four requests. In the simulator, one writer on a store that honours `If-Match` takes under 0.35 s.
-- **The restart of all** spent about 7 s in stopping, pausing and starting three JVMs on busy cores. The rest was not traced.
+The trials `zones-of-one` and `zones-of-two`, which time nothing, had 139 faults, 6,899 confirmed loads and 44,317 reads, and no violation.
 
-A replaced machine was not timed again: [catching-up.md](catching-up.md) has the last figures. It reads evenly from every node that shares its shards, but the ring makes those only four, on purpose.
-
-The two trials had 139 faults, 6,899 confirmed loads and 44,317 reads, and no violation.
+Real clusters of five earlier releases were upgraded again after these changes, once each. All nodes were killed in seven first starts in a row, five of them just as a file appeared in the witness. Every code was kept, and a fence then worked.
+The suite kills first starts only for formats 1 to 3 (`StoredClusterTest`).

@@ -125,6 +125,8 @@ The first two ask for a narrower bound and the third for a wider one, so one bou
 
 A run goes no further back than the last one did, so a partition that the user has left out stays out. The first draft used the last run's bound for that, and not its reach. Then a `bitmap` that ran while `load` was still behind would have ended the catching up. That was found by reading.
 
+The model runs it in an eighth of its seeds, with two planted bugs, and passed 288 such seeds and 51 others.
+
 The same tester found that `encode --missing error` kept an earlier run's nulls, and that a renamed column made `bitmap` take a partition for emptied. Such files are now stale, and partitions are compared by their fields' ids.
 `count` read one file to check a condition's type, and gave 0 for a mistyped day if that file had only null times. It now reads one with a value. And no catalog's connection had a time limit, so a silent one stopped `--follow` for good.
 Two finds are open. `--max-new` holds for each of a step's loads, where the manual said for the step. And Iceberg's own planner fails on a delete file whose partition column was promoted and then dropped.
@@ -198,7 +200,7 @@ The load's own phases are 0.8 s of that. The manual's earlier 4.8 s was on a bus
 
 ### The noise in the full hour
 
-This is one run on an idle 32-core EPYC, in seconds. Odd hours ran from the right to the left, with no rest. `dd` followed each folder. "Direct" is a table whose files were written around the page cache, by the commit "Try writing a table's files around the page cache", which the next one removes.
+This is one run on an idle 32-core EPYC, in seconds. Odd hours ran from the right to the left, with no rest. `dd` followed each folder. "Direct" is a table whose files were written around the page cache, at 160c0d00. 770078a5 removed that.
 
 | Hour | Table | Folder (its write phase) | `dd` | Direct | Spark |
 |---|---|---|---|---|---|

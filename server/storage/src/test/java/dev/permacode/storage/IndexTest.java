@@ -180,6 +180,44 @@ class IndexTest {
     replica.assertAnswers(reference.head());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 31})
+  void anyMixOfLostFilesAndBadPagesLeavesEveryAnswerAndNoWaste(int seed) {
+    reference = new Reference(1 + seed % 3, 64, 1);
+    replica = new TestReplica(reference, seed);
+    Random random = new Random(seed);
+    boolean hasStranded = false;
+    for (int version = 0; version < 30; version++) {
+      load(1 + (6000 >> (2 * (version % 4))));
+      replica.index();
+      for (int faults = random.nextInt(3); faults > 0 && !indexFiles().isEmpty(); faults--) {
+        String file = indexFiles().get(random.nextInt(indexFiles().size()));
+        if (random.nextBoolean()) {
+          replica.disk.delete(file);
+        } else {
+          replica.disk.flip(file, random.nextInt(8 * replica.disk.bytesOf(file).length));
+        }
+      }
+      replica.restart();
+      if (random.nextBoolean()) {
+        replica.holdings.checks().renewDamagedIndexes(_ -> {});
+      }
+      hasStranded |= !replica.holdings.shard(0).index.stranded().isEmpty();
+      switch (random.nextInt(4)) {
+        case 0 -> replica.tidy();
+        case 1 -> replica.fold(FoldPolicy.early(20_000));
+        case 2 -> replica.assertAnswers(reference.heads.get(random.nextInt(version + 1)));
+        default -> {}
+      }
+    }
+    replica.assertAnswers(reference.head());
+    replica.index();
+    assertThat(hasStranded).isTrue();
+    assertThat(replica.holdings.shards()).allMatch(it -> it.index.stranded().isEmpty());
+    assertThat(replica.holdings.indexes().usage()).hasSameSizeAs(indexFiles());
+    assertThat(replica.holdings.indexes().usage().keySet()).noneMatch(IndexFile::hasABadRun);
+  }
+
   private List<IndexRun> allRuns() {
     return replica.holdings.shards().stream().flatMap(it -> it.index.runs().stream()).toList();
   }

@@ -196,7 +196,9 @@ public final class MemoryDisk implements Disk {
         content.bytes = Arrays.copyOf(content.bytes, 2 * content.size);
       }
       System.arraycopy(from, offset, content.bytes, (int) position, length);
-      content.bytes[(int) position] ^= (byte) (garbleWrites && position == 0 ? 1 : 0);
+      if (garbleWrites && position == 0) {
+        content.bytes[0] ^= 1;
+      }
       bytesWritten += length;
     }
 

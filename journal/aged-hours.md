@@ -116,7 +116,8 @@ These are the mean seconds of hours 5 to 12, over ten seeds. They are not measur
 
 Rules that compare with the *best* sample forget a good figure at every short burst. Only dropping the faster samples left the third row at 42.3, and lowering the figure by a third in place of starting afresh gave 21.6.
 
-**Still open.** No volume that really bursts was tried. A burst of bytes alone, too short to become usual, can still raise the figure if it meets long reads.
+**A burst of bytes alone,** too short to become usual, could still raise the figure if it met long reads. So a rise by over half is now in doubt for 8 s at a limit. If three samples in a row fall clearly short of both of the limits that it rests on, the earlier figure comes back.
+Unlike 4c2e8261 it never forgets a figure that has lasted. `DiskRatesTest` has four such bursts, and all stuck before. The model above was not run again, and no volume that really bursts was tried.
 
 ### The hours after both changes
 

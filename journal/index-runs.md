@@ -160,3 +160,15 @@ The client adds 0.55 to an encode, and 60 million a second on 32 cores allows 0.
 - A first start makes runs of 65,536 ranks, and merges them twice. It could write stretches at once.
 - Outlines and slabs' contents are on the heap, twice, under soft references, as drafts are. Clearing one costs a simulated read, so the simulator's JVMs are told to keep them.
 - The seeds' loads are small, so they do little for drafts or for unions of packed keys. `DraftTest`, `SlowDisksTest` and `IndexTest` stand in.
+
+## One bad page
+
+A bad page cost every run in its file, which may be of hundreds of shards, and all later runs of each, since runs must follow one another. Now it costs its own run.
+
+- The later runs are *stranded*. They prove nothing, and only keep their files. The next build stops at the first of them, and each rejoins if its rank and its parent's digest fit. The chain must still vouch for the end, as after a restart.
+- A start strands the runs that it finds after a gap. They are forgotten once the index has passed them, or has reached the shard's end, since they are then of a lost history.
+- The file's other runs are copied, or a restart would find the bad one again. A second bad run ends the whole file, so a rotten one costs two tries and not thousands.
+
+Searching the gap's strings where they lie, with the later runs in use, would have spared the wait too. But both searches' proof of a miss rests on runs with no gap.
+The gain was not timed. `IndexTest` counts the runs that stay, and mixes lost files, bad pages, restarts and folds at random. In 200 storms a run was bad 19 times, but only one rejoined, since their shards seldom have several.
+`WrongIndexTest` scripts that in the simulator, and catches a planted bug.

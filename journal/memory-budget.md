@@ -52,8 +52,9 @@ shuffled rows, 4,096 shards, `--memory 128m`:
 | Before | 20.2 s | 4.0 s | 5.2 s |
 | After, two runs | 8.5 and 7.6 s | 4.6 and 3.7 s | 6.2 and 4.9 s |
 
-A spilled page still takes about 160 bytes, and the cache is still cleared if those pass an eighth of the memory. By arithmetic, a year of
-hours on 8,192 shards needs about `--memory 550m`, where it needed about `18g`. The file is only a cache. If it can't be written, or one
+A spilled page still took about 160 bytes, and the cache is still cleared if those pass an eighth of the memory. By arithmetic, a year of
+hours on 8,192 shards needed about `--memory 550m`, where it had needed about `18g`. A version is now one entry of 192 bytes, and 12 more for each
+page, so that year needs `26m`, which is under the least budget. That too is arithmetic, and `ReadersMemoryTest` checks it at a small size. The file is only a cache. If it can't be written, or one
 caller's interrupt closes it, the reader asks the catalog again.
 
 ## Long values in `decode`

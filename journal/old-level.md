@@ -119,6 +119,17 @@ The rig shard's 16 slices were deleted, and the node rebuilt them: 2,411 MB agai
 | Half as many slices | It saves a bit, but doubles false matches and the wait for a lost slice |
 | A shorter header for each page | Four bytes are 0.02 a string |
 
+## Faults that cost more than they had to
+
+**A lost slice.** In a profile at a start, building filters took 37% of the workers' time while the slice was rebuilt. Background work now gives way to that as it does to a load.
+In turns on the full-size shard and four busy cores, the slice took 5.9, 4.9 and 4.5 s, against 5.4, 5.8 and 4.8. The node had then used 15 to 19 core-seconds, against 18 to 22. So the gain in time is within the noise.
+With other benchmarks on the same cores it took 5.4 to 7.6 s, against 5.1 to 10.4, and the first hour ended 12.7 s after the start. Two seconds are the merge's one thread, which was left.
+
+**Bad slices in a fold.** The damage ended the fold, which then read the young strings again, and wrote again every slice before the bad one. It now has that slice rebuilt, and goes on. With all 16 bad it writes each twice.
+
+**Bad slices in a search.** A search gave up after eight faults, so that a disk which spoils all that is written can't hold it for ever. With more bad slices the load failed, and waited to try again.
+A run that was there when the first fault came can fail only once, so those no longer count.
+
 ## What was not shown
 
 No real shard of over 2^32 strings was loaded or folded, since it would take 80 GB. `LevelOutlineTest` places strings past that rank in a real outline, and `HighRanksTest` finds strings there through a level and a young run, in a chain that repeats one slab.

@@ -88,7 +88,7 @@ These are five hours of one full-size shard each, with its disk capped at 7,000 
 | Learned from loads | 39.8, 33.9, 25.5, 29.3, 38.4 | 68,000 to 81,000 | 1.8 to 2.6 |
 | **Measured** | 16.1, 14.9, 15.9, 14.8, 14.7 | 102,000 to 103,000 | 1.0 |
 
-Only nodes with an old level do it, since their loads wait mostly for the disk. It takes about 10 s of reads, after a start and daily. The outcome is saved, so that an hour just after a restart has it.
+Only nodes with an old level do it, since their loads wait mostly for the disk. It takes about 15 s of reads, after a start and daily. The outcome is saved, so that an hour just after a restart has it.
 
 ## Limits that share the disk's time
 
@@ -119,6 +119,39 @@ Background work gets one turn after 128 of a load's reads, and a turn was 256 Ki
 
 I expected that to shorten [the scaled-down hours](dense-machines.md) beside background work, and it hardly did: 18.0 s before and after beside a merge, and 33.4 against 32.8 beside a repair.
 There, background reads get in whenever a node's few searches have none waiting. It stays, since a full-size node has twelve searches, and its queue is seldom empty.
+
+A load's plan also took all of the disk's bytes for its own, so those turns came on top of its time. A tried price is now lowered by each waiting priority's share.
+After a restart at 1/100, the disk's time for the hour's bytes was 23.3 s and for its reads 20.8. Now they are 22.1 and 22.2, with a tenth more strings.
+
+## The gaps between a search's steps
+
+A search's reads come in batches. Background reads started whenever fewer than four of a batch were left, and four more started before the next batch came. On a small node that was dozens of long reads an hour.
+
+| Option | Verdict |
+|---|---|
+| Background work waits while any read of a load's is under way, or has just ended | Rejected. Steady lookups of single keys would leave a repair a twentieth of their own few reads. |
+| A rest after each background read, as writes have | Rejected. Its length includes the wait behind the load, so the promised twentieth would become a fiftieth. |
+| A slower trickle during loads | Rejected. Read-backs, repairs and the filling of the cache don't go through it. |
+| **It waits through a batch that more than fills the queue, and then for as long as one long read takes** | Chosen. The pause is never longer than such a batch, and light traffic never starts it. |
+
+The first three were only reasoned. [The chosen one](dense-machines.md#beside-background-work) took away the 2.8 s that a repair added to the hour, and shortened the hour beside folds by 0.2 to 1.2 s.
+
+## Fewer bytes, or less time
+
+A shard's worst hour was meant to read at most 0.8 GB, and reads 1.0. By a model, it would read about 0.7 with no gaps. e7074f5f reads across no gap that is longer than a read is worth. Both ran two hours on one full-size shard, with its disk capped.
+
+| | Reads | GB | The disk's seconds | Wall |
+|---|---|---|---|---|
+| **Until the two limits are even** | 102,500 | 1.00 | **14.6** | 15.3, 16.3 |
+| e7074f5f | 113,700 | **0.79** | 16.2 | 16.7, 17.6 |
+
+That build meets both of the target's counts, and makes users wait 11% longer, so it was removed. On a disk whose bytes do cost time, [the trial](#limits-that-share-the-disks-time) finds that out and shortens the gaps by itself.
+
+## A trial that one slow second misled
+
+On a busy machine, one trial of the same capped disk gave a price with which the hour made 121,000 reads, and took the disk 17.3 s in place of 14.6. The price stays for a day.
+A pause or a busy processor can only slow a batch, so each step's last batch now runs twice, and the quicker counts. The trial takes half as long again. `DiskTrialTest` pauses it at six places, of which five misled it before.
+The storms' slices are too small for a trial to succeed, so `TriedDiskTest` runs it on the simulator's disk, and catches two planted bugs.
 
 ## Leaving out the gaps
 

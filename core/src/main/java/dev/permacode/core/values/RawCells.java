@@ -37,8 +37,7 @@ final class RawCells {
       if (isText(cells, row)) {
         texts.set(row);
         doubted.add(Cells.of(cells, row));
-      } else if (cells.length(row) == Uuids.BYTES
-          && !Uuids.isRaw(cells.bytes(), cells.start(row))) {
+      } else if (mayBeHeldAsJunk(cells, row)) {
         doubted.add(Cells.of(cells, row));
       }
     }
@@ -50,6 +49,13 @@ final class RawCells {
     }
     Set<String> givenUp = heldAsIs.apply(doubted);
     return row -> (texts.get(row) ? doubted : givenUp).contains(Cells.of(cells, row));
+  }
+
+  private static boolean mayBeHeldAsJunk(Strings cells, int row) {
+    byte[] bytes = cells.bytes();
+    int start = cells.start(row);
+    return cells.length(row) == Uuids.BYTES
+        && (isReadable(bytes, start) || !Uuids.isRaw(bytes, start));
   }
 
   private static boolean isText(Strings cells, int row) {

@@ -378,6 +378,18 @@ class RuleTest {
   }
 
   @Test
+  void aRunsOwnKindGivesHeldTextNoSecondCodeAsBytes() {
+    Strings cells = of(lower(1));
+    // It has a UUID's version by chance.
+    Cells.add(Cells.ofText("client \u00e9tranger"), cells);
+    Dictionary users = create(BYTES);
+    users.load(cells);
+    Reading asUuid = Reading.EXACT.withKind(ValueKind.UUID);
+    assertThat(users.newAssigner(asUuid, Assigner.OnInvalid.NULL).getOrAssign(cells).invalid())
+        .isEqualTo(1);
+  }
+
+  @Test
   void junkThatAnAlterGaveUpGetsNoSecondCodeAsBytes() {
     Strings cells = of(lower(1));
     Cells.add("{{AdvertiserID}}", cells);

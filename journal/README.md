@@ -92,6 +92,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Workers](workers.md)
 - [Joined loads](joined-loads.md)
 - [Streams](streams.md)
+- [What a small load costs](small-loads.md)
 - [The gateway](gateway.md)
 - [The Spark connector](spark.md)
 - [Bitmaps and counts](counts.md)

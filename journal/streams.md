@@ -100,6 +100,10 @@ Each of these uses a shard's digest at any version, and would have to do without
 
 The first two would weaken the proof of a miss (R4) on the path that every start takes. So it was left, and the target is missed. A dictionary that is only streamed into can have fewer shards: the records shrink in proportion.
 
+A second look found one more trap, and a way round it. Suppose that each replica of a shard missed another version of one stretch, and has the rest only as staged slabs. None could then prove, and so number, any slab of that stretch, and none could supply the others.
+So a stretch may be thinned only once every holder has told the leader that it has merged it. A repair would then end at a digest, or where a sound slab starts. A backup would work the digests out from the strings, and prove them by each version's own digest, so that restores need no change.
+That needs a new command, a new kind of record, and changes to repair and backups. It was not built.
+
 ## Upkeep after each commit
 
 At 4,096 shards a quarter of the nodes' samples walked every slab after each commit: to sweep (11%), to choose a merge (7%), and to see whether each chain was sound and checked (8%).
@@ -113,7 +117,9 @@ The figures are in [the manual](../docs/streams.md#speed).
 
 | Goal | Measured | What is known of the cause |
 |---|---|---|
-| A p99 of 0.9 s with a witness of 200 ms | 1.16 s | The only MinIO at hand takes two requests a commit. With 200 ms for both, a busy host gave 0.92 s. In the simulator, with one request, no call takes 0.9 s. After a slow load the joiner also lingers for a quarter of its time, which only callers in a loop gain by. A cap on that was not tried. |
-| 0.8 cores | 1.3 | A profile from a stream's second minute is flat. The compiler has 20%, the collector 12%, the network about 13%, the lookups before each load 7%, searches 7%, merges 6%, and staging 6%. No run was long enough for the compiler to finish. |
-| A lone load in 15 ms, or 8 for one row | 31 ms; 15 | It still has 7 syncs in a row, by a reading of the code: the opening, two for the staged file, the commit, two for the witness, and its note. A load of 1,000 rows writes a slab for most of 256 shards, and every version moves every chain on. None of that was changed. |
-| A third of the Java client's single lookups through a gateway | A seventh, from a fourteenth | Each call still asks the catalog once, with others that wait. It was not profiled. |
+| A p99 of 0.9 s with a witness of 200 ms | 1.2 to 1.4 s | The only MinIO at hand takes two requests a commit, so a load takes about 550 ms, and a call may wait for two loads. With 200 ms for both requests, one run gave 0.65 s and a crowded one 1.13. |
+| 0.8 cores | 1.0 to 1.2 | [The profile is flat](small-loads.md). |
+| A lone load in 15 ms, or 8 for one row | 31 ms; 15 | [Processor time for each shard and each step](small-loads.md), and not the syncs. |
+| A voter's records of 0.1 TB a year | 0.36 | They are [not thinned](#why-the-records-are-not-thinned). |
+
+Calls of one row have twice the usual p99. That was not traced, and the Flink function still makes a call for each row.

@@ -258,6 +258,23 @@ Real clusters of over 32 nodes always have that room. The simulator started 7 lo
 | Fetching ordinals before the commit, and adding each shard's offset in the writer | It would take the 130 to 300 ms of fetching codes off the path, and is the next thing to try. But the node's proof that a segment was committed would move to the writer |
 | Ending a node's gathering sooner | The usual node's search is not on the critical path |
 
+### With those changes
+
+3ba6d11a had one turn on the same machines, after the others, with every code checked. It has the changes above, but not the limit of eight moves.
+
+| | Seconds | Core-seconds |
+|---|---|---|
+| The first load | 35 | 5,930 |
+| Twenty hours, with no restart | 1.38, 1.77, 1.85, 1.48, 1.75, 1.47, 1.27, 1.43, 1.33, 1.57, 1.97, 1.38, 1.28, 1.84, 1.25, 1.36, 1.69, 1.43, 1.35, 1.53 | Nodes 95 to 154, workers 58 to 116 |
+| Their median; the worst | **1.45; 1.97** | 193 |
+| A node frozen; killed; the leader frozen; killed | 1.52; 2.16; 2.87; 1.84 | 224; 221; 303; 180 |
+
+That is two thirds of f77c00bd's median. The goal for the worst hour is met, though no restart was among these. The goals of 1.2 s and 180 core-seconds are missed, and so are the 2 s for a killed node and a frozen leader.
+Each hour had 14 to 21 strikes. Up to 15 of them are the slow nodes that it began without.
+
+The usual node has still searched by 0.6 s, and offers end at 0.9 to 1.2. In the slow hours, fetching codes took 0.35 to 0.79 s, which was not traced. There are two guesses.
+The leader was itself a slow machine, and nodes fetch the new version from it. And a late strike has writers fetch codes by string. [The timeline](where-the-time-goes.md#after-the-changes) has the phases.
+
 ## Parts that share an output folder
 
 The commit releases all parts at once, and a folder's log takes one entry at a time. Those that lost slept for a random time, which doubled with each loss. Now they go in the order of their numbers, and watch the log (`Turn`).

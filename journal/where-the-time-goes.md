@@ -83,6 +83,37 @@ The recorder used 8% of the cores, and the ten hours before it had a median of 1
 
 **What it says.** These machines mostly wait, and for a few slow ones. Every writer needs every node, so one slow node makes all of them late, and the tail hides before the half mark. [That entry](fleet-hour.md#what-250-machines-showed) has what was changed for it.
 
+### After the changes
+
+These are the same machines at 3ba6d11a. The three recorded hours took 1.74, 2.38 and 1.90 s, and the twenty before them had a median of 1.45.
+The limit is 0.079 s, so the recorded hour took 24 times that: the busiest machine sent 65 MB, at 825 MB/s. The disk's limit is 0.064 s.
+
+| Phase | Half had finished, ms | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| Begin | 173 | 198 | 241 | |
+| Read | 243 | 279 | 430 | A slower machine, whose cores were taken |
+| Offer | 1,004 | 1,030 | 1,200 | |
+| Search | 611 | 1,144 | 1,196 | Stand-ins, which got their keys late |
+| Stage | 766 | 933 | 1,308 | A slower machine |
+| Majority; rebase | 1,302; 1,360 | | | |
+| Commit | 1,454 | 1,481 | 1,520 | |
+| Codes | 1,533 | 1,609 | 1,687 | |
+| Write | 1,562 | 1,631 | 1,888 | Slower machines |
+
+| Up to the 90% mark | Share of the cores, % |
+|---|---|
+| Computing, in user code; in the kernel | 13.3; 1.6 |
+| Compilers; collector | 1.3; 0.2 |
+| Sending and receiving, in our threads | 2.9 |
+| Waiting for the disk | 0.7 |
+| The tunnels, and other processes; the recorder; stolen | 15; 8; 1.3 |
+| Idle for searches; for slower workers | 19.6; 3.6 |
+| Idle for the command's start | 5.8 |
+| Idle for staging; the commit; codes | 6.2; 5.3; 10.1 |
+| Idle in reading and writing | 5.5 |
+
+The wait for slower workers is a third of what it was, and the wait for codes has doubled its share. Each of these hours still moved six or seven nodes' work early, and all writers wait for those stand-ins.
+
 ## The machines
 
 Each is a node and a worker, started under `taskset` on cores of their own, so the launcher gives them the flags that a real machine of that size gets. The load is `load --on-workers --own-files --codes-only`, as on 250 machines.

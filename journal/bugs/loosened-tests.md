@@ -419,3 +419,32 @@ Six of 4,000 seeds then failed at 592bb037. One was [a bug of the product](empty
 |---|---|
 | fc59bc15, for seeds 678, 2149 and 3895: a spare copy or a slow repair whose file got its name after its shard had left may be deleted | Right. Nothing can have rested on such a file, and one that was named before the move is judged as before. |
 | db96d493, for seeds 660 and 2988: if a storm destroys every node that could reach the witness, one survivor gets its way back | Right. The witness was down for the whole cluster, and the manual says that loads then wait. |
+
+## Copied blocks, catching up and skipped lookups
+
+A second reader (a model) judged four older changes, and those after 36f693cd through dcea37cd, apart from the witness, the leases and the owner files. It ran nothing, so each case is reasoned and not reproduced.
+
+| Test or check | Verdict |
+|---|---|
+| `MisjudgedStragglersTest` has seeds 21 to 60 (d527b4ca) | **Less strict.** It had 21 to 546, for a fault that about one seed in a hundred shows. Forty seeds miss that two times in three. The whole range passed once, and should stay. |
+| `ModelPromises.checkCaughtUp` (31a1b8f6) | The old rule no longer holds, but this one is **too wide.** Before the bound, a row that no source ever had passes once in a copy, and any number of times in bitmaps. Nothing keeps rows before the reach unchanged. |
+| `CanonizerTest` lets a cell be judged alone (183eac10) | Stricter in that no row changes another's code. **Less strict on junk:** in a column of bytes, `${advertisingId}` among text UUIDs now gets a code, which adds one to a count. 0.6.0 refused it. No test pins that. |
+| [The scripted plant of an unchecked index](#a-plant-that-the-idle-check-had-made-harmless) | As strict. The plant's old form remains for the storms, and has a catching seed. |
+| `DiskTrialTest` allows 18 s (6ba3dee9) | The trial changed on purpose, and times each step twice. The price is still held within 2%, now through a pause too. |
+| `ZonesTest` is split, and its distant node has steady disks (d527b4ca, 7f74c418) | The test was wrong: a dead follower cost as much as a distant one. The limit is the same, and the other half also requires the strike. |
+| `JoinerTest` allows 200 lookups for 100 (b52ef195) | It follows a redesign. With no skipping there are 450, so it still catches that. |
+| `NamesTest` allows one more lookup | It follows the product, and still catches a lookup that recurs. |
+| The plant "a list erases any string that has its code" has two edits | Right, if its story passes with the second alone, which was not run. |
+| The aged rig waits for one node's merge (f8804e2b) | The rig was wrong. Its hour is now lighter, so don't compare it with earlier ones. |
+| `OpenBlockTest`, `OverlappingRunsTest`, `Lake`, `TableBitmapsTest`, `BitmapTablesTest`, `CountChecks`, `MemoryDisk`, `MountedDrive`, the standby's script | As strict, or stricter. The other deleted lines showed no loosening. |
+
+| Product | Verdict |
+|---|---|
+| `CopyCheck` | No single flipped bit was found that gives a wrong answer. But unlike `SlabCheck` it **doesn't check the slab's shard.** A slab with a wrong one would pass as checked, and become a spare of that other shard. |
+| Stranded runs | R4 holds. A run rejoins only at an equal rank and digest, and the chain must still vouch for it. |
+| `Resumptions.keepCopy`, `Closure.breaksATie` | No fault seen. The copy stays held, and a tie's code is forgotten only where no code was given. |
+| `CatchUp` | It removes no row, and refuses a copy whose rows could come twice. |
+| `SlowNodes` | It only chooses a load's first strikes. |
+| The gateway's pinned encodes | No fault seen. A version has its own rule, a node checks the name, and any doubt goes to the catalog. |
+| `SkippedLookups` | No wrong code. But **a known call fails with its load** if that fails before the late lookup's 600 ms, though `docs/streams.md` says that such calls are answered while loads are stopped. |
+| `RawCells`, `Sleepers` | No way to a second code was seen in the first. The second tests each condition again under the voter's lock. |

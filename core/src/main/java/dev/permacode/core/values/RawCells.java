@@ -6,11 +6,12 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /**
  * Tells raw UUIDs from text of 16 bytes, each by its own bytes and its column's type, so that no
  * value's code depends on the rows that come with it. In a column of bytes no UUID that has a
- * version is text, and only one random digest in 700 million is (journal/values.md).
+ * version is text, and only one random digest in 600 million is (journal/values.md).
  */
 final class RawCells {
   /** One more would make text of four times as many digests. */
@@ -22,6 +23,9 @@ final class RawCells {
 
   /** The first byte of an accented Western letter in UTF-8. */
   private static final byte ACCENT = (byte) 0xC3;
+
+  /** Such as {@code ${advertisingId}}, which an ad server has failed to fill in. */
+  private static final Pattern MACRO = Pattern.compile("\\p{Punct}{1,2}[\\w .-]+\\p{Punct}{1,2}");
 
   private RawCells() {}
 
@@ -65,7 +69,9 @@ final class RawCells {
         && ((cells.isText(row) && isReadable(bytes, start))
             || (!Uuids.hasVersion(bytes, start)
                 && !Uuids.isGuid(bytes, start)
-                && isWords(bytes, start)));
+                && (isWords(bytes, start)
+                    || (isReadable(bytes, start)
+                        && MACRO.matcher(Cells.of(cells, row)).matches()))));
   }
 
   private static boolean isReadable(byte[] bytes, int start) {

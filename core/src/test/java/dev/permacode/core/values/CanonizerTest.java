@@ -147,6 +147,8 @@ final class CanonizerTest {
       strings = {
         "[ADVERTISING_ID]",
         "${ADVERTISER_ID}",
+        "${advertisingId}",
+        "{{AdvertiserID}}",
         "01/02/2024 10:00",
         "aZ3kQ9xB7mN2pL5w",
         "Not Logged In Us",

@@ -392,7 +392,7 @@ class RuleTest {
   @Test
   void junkThatAnAlterGaveUpGetsNoSecondCodeAsBytes() {
     Strings cells = of(lower(1));
-    Cells.add("{{AdvertiserID}}", cells);
+    Cells.add("NotAvailable(12)", cells);
     Dictionary users = create(BYTES);
     users.load(cells);
     users.alter(rule -> rule.withKind(ValueKind.UUID).withMaxInvalid(Fraction.parse("50%")));

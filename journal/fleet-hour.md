@@ -182,7 +182,7 @@ The first load, `--local`, 20,000 files, decode, export and pinned reads were no
 
 ## The question for a real fleet
 
-The rig now meets its goals, and it can't answer this: **on 250 real machines, whose processors differ by up to twice, what sets the hour's time once slow nodes' work moves early and every process is warm?**
+The rig met its goals in one run alone on an idle machine, and in two of three runs side by side. It can't answer this: **on 250 real machines, whose processors differ by up to twice, what sets the hour's time once slow nodes' work moves early and every process is warm?**
 The rig has four equal nodes and no network, so it shows neither the slowest of 250 nor the all-to-all traffic. The smallest cluster that answers it is the brief's own, 250 machines of two cores and one for the command, in turns with f77c00bd.
 
 ## What 250 machines showed
@@ -274,6 +274,21 @@ Each hour had 14 to 21 strikes. Up to 15 of them are the slow nodes that it bega
 
 The usual node has still searched by 0.6 s, and offers end at 0.9 to 1.2. In the slow hours, fetching codes took 0.35 to 0.79 s, which was not traced. There are two guesses.
 The leader was itself a slow machine, and nodes fetch the new version from it. And a late strike has writers fetch codes by string. [The timeline](where-the-time-goes.md#after-the-changes) has the phases.
+
+After a restart of every process, and with every rehearsal finished, the same cluster's hours took 3.05, 1.96, 1.74, 1.51 and 1.60 s. So the first takes 2.1 times the usual, where the rig shows 1.1 to 1.5.
+It cost the nodes 211 core-seconds and the workers 156, against about 120 and 75. The command's first step took 0.48 s in place of 0.07, and a new leader knows no slow nodes. The workers' extra time was not profiled in that turn.
+
+d236f994, which has the limit of eight moves, then ran as 1,000 nodes, with every code checked. Its first load took 30 s.
+
+| Hour | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Seconds | 12.1 | 7.1 | 7.7 | 5.8 | 6.8 | 6.1 | 5.3 | 5.3 | 5.2 | 5.4 | 5.2 | 5.2 |
+| Strikes, with the nodes that it began without | 34 | 31 | 5 | 25 | 62 | 25 | 62 | 25 | 54 | 25 | 62 | 59 |
+| The nodes' core-seconds | 1,428 | 1,211 | 915 | 803 | 690 | 625 | 578 | 857 | 582 | 630 | 523 | 529 |
+
+The median fell from 6.1 s to 5.6, and the last six hours' from 5.7 to 5.2. That is one turn each, and `SlowNodes` came in between too, so neither change's own gain is shown. The goal of 3 s is far off.
+**What stands in the way** is four cold nodes on each pair of cores: the last hours' 645 core-seconds are 1.3 s of every core, before the tunnels' share, and the leader has the same crowded machine. In five hours the command's first step took 1.3 to 2.7 s, which was not traced.
+A thousand machines with a node each were not tried.
 
 ## Parts that share an output folder
 

@@ -129,7 +129,7 @@ The model runs it in an eighth of its seeds, with two planted bugs, and passed 2
 
 The same tester found that `encode --missing error` kept an earlier run's nulls, and that a renamed column made `bitmap` take a partition for emptied. Such files are now stale, and partitions are compared by their fields' ids.
 `count` read one file to check a condition's type, and gave 0 for a mistyped day if that file had only null times. It now reads one with a value. And no catalog's connection had a time limit, so a silent one stopped `--follow` for good.
-Two finds are open. `--max-new` holds for each of a step's loads, where the manual said for the step. And Iceberg's own planner fails on a delete file whose partition column was promoted and then dropped.
+Three more finds have pages of their own: [`--max-new` in a step with deletes](bugs/max-new-holds-for-part-of-a-step.md), [a promoted and dropped partition column](bugs/dropped-partition-column-loses-its-deletes.md), and [a partition of fixed bytes](bugs/fixed-partition-fails-with-deletes.md).
 
 ## Spark
 

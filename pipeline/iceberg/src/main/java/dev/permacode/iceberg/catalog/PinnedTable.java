@@ -1,17 +1,20 @@
 package dev.permacode.iceberg.catalog;
 
+import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.io.LocationFileIO;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -21,6 +24,8 @@ import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StructLike;
@@ -30,6 +35,7 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** A table as it was at one moment. Unlike Iceberg's {@link Table}, it never moves on by itself. */
@@ -97,17 +103,46 @@ public final class PinnedTable {
       return files;
     }
     // A scan of a snapshot by its id would bind partitions to that snapshot's older schema.
-    TableMetadata atHead =
+    TableMetadata.Builder atHead =
         TableMetadata.buildFrom(metadata)
-            .setBranchSnapshot(head.snapshotId(), SnapshotRef.MAIN_BRANCH)
-            .build();
-    Table table = new BaseTable(new DraftOperations(operations, atHead), name.toString());
+            .setBranchSnapshot(head.snapshotId(), SnapshotRef.MAIN_BRANCH);
+    List<NestedField> dropped = droppedPartitionColumns();
+    if (!dropped.isEmpty()) {
+      List<NestedField> columns = new ArrayList<>(metadata.schema().columns());
+      columns.addAll(dropped);
+      atHead.setCurrentSchema(new Schema(columns), metadata.lastColumnId());
+    }
+    Table table = new BaseTable(new DraftOperations(operations, atHead.build()), name.toString());
     try (CloseableIterable<FileScanTask> all = table.newScan().planFiles()) {
       all.forEach(files::add);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return files;
+  }
+
+  /**
+   * The dropped columns that older files are partitioned by, each with its last type. Without a
+   * type, Iceberg reads a partition's value as it was written. A data file from before the column
+   * was promoted would then not match a delete file from after.
+   */
+  private List<NestedField> droppedPartitionColumns() {
+    List<Schema> newestFirst =
+        metadata.schemas().stream()
+            .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
+            .toList();
+    return metadata.specs().stream()
+        .flatMap(spec -> spec.fields().stream())
+        .map(PartitionField::sourceId)
+        .distinct()
+        .filter(id -> metadata.schema().findField(id) == null)
+        .flatMap(
+            id ->
+                newestFirst.stream()
+                    .flatMap(schema -> Stream.ofNullable(schema.findType(id)))
+                    .limit(1)
+                    .map(type -> NestedField.optional(id, TableFields.nameById(id), type)))
+        .toList();
   }
 
   /**

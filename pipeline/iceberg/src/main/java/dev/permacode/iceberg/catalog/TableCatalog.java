@@ -54,6 +54,10 @@ public final class TableCatalog implements Closeable {
    * done by setting the key, since a REST catalog may override it.
    */
   public static TableCatalog open(CatalogSettings settings) {
+    return open(settings, LONGEST_SILENCE);
+  }
+
+  static TableCatalog open(CatalogSettings settings, Duration longestSilence) {
     Catalog catalog =
         switch (settings.kind()) {
           case JDBC -> new JdbcCatalog(LocationFileIO::new, null, true);
@@ -70,21 +74,21 @@ public final class TableCatalog implements Closeable {
     return opened.ask(
         "be opened",
         () -> {
-          catalog.initialize(settings.name(), withTimeLimits(settings.values()));
+          catalog.initialize(settings.name(), withTimeLimits(settings.values(), longestSilence));
           return opened;
         });
   }
 
   /** Without them a connection that has gone silent, as after a failover, is waited on for ever. */
-  private static Map<String, String> withTimeLimits(Map<String, String> given) {
+  private static Map<String, String> withTimeLimits(Map<String, String> given, Duration limit) {
     Map<String, String> settings = new HashMap<>(given);
     String uri = given.getOrDefault("uri", "");
     if (uri.startsWith("jdbc:postgresql:")) {
-      settings.putIfAbsent("jdbc.socketTimeout", Long.toString(LONGEST_SILENCE.toSeconds()));
+      settings.putIfAbsent("jdbc.socketTimeout", Long.toString(limit.toSeconds()));
     } else if (uri.startsWith("http")) {
       for (String wait : List.of("connection", "socket")) {
         settings.putIfAbsent(
-            "rest.client." + wait + "-timeout-ms", Long.toString(LONGEST_SILENCE.toMillis()));
+            "rest.client." + wait + "-timeout-ms", Long.toString(limit.toMillis()));
       }
     }
     return settings;

@@ -24,14 +24,13 @@ import dev.permacode.pipeline.tasks.EncodeTask;
 import dev.permacode.pipeline.tasks.Target;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -42,9 +41,6 @@ import org.apache.iceberg.types.Types;
 
 /** The source with a column of codes, or of decoded values, for each of a command's columns. */
 final class CodingView extends FileForFileView {
-  /** Each copy of a file's live rows keeps a descriptor open until its task ends. */
-  private static final int COPIES_AT_ONCE = 256;
-
   private final TableCoding<?> job;
   private final PinnedTable source;
   private final List<TableColumn> columns;
@@ -173,17 +169,22 @@ final class CodingView extends FileForFileView {
     return units;
   }
 
-  /** The plain files are one task, which workers can share. The others follow, here. */
-  private <T> List<List<T>> tasksOf(List<T> all, Function<T, SourceFile> fileOf) {
-    Map<Boolean, List<T>> isPlain =
-        all.stream()
-            .collect(Collectors.partitioningBy(it -> read.isPlain(fileOf.apply(it).task())));
-    return Stream.concat(
-            Stream.of(isPlain.getOrDefault(true, List.of())),
-            isPlain.getOrDefault(false, List.of()).stream()
-                .gather(Gatherers.windowFixed(COPIES_AT_ONCE)))
-        .filter(some -> !some.isEmpty())
-        .toList();
+  @Override
+  public List<SourceFile> stepOf(List<SourceFile> files) {
+    return files.subList(
+        0, TableInputs.howManyFit(read, files.stream().map(SourceFile::task).toList()));
+  }
+
+  /**
+   * Workers can share only a task of plain files, so those are set apart. But a load is never
+   * split, since the limits on new strings and the guard against a wrong column judge one load.
+   */
+  private Collection<List<UnitOrder<SourceFile>>> tasksOf(List<UnitOrder<SourceFile>> orders) {
+    return job.work == TableCoding.Work.LOAD
+        ? List.of(orders)
+        : orders.stream()
+            .collect(Collectors.groupingBy(it -> read.isPlain(it.unit().task())))
+            .values();
   }
 
   private TableInputs inputsOf(Stream<SourceFile> files) {
@@ -202,13 +203,8 @@ final class CodingView extends FileForFileView {
         .toList();
   }
 
-  /**
-   * Only one load can tell how many strings are new, so the copies that one can't take are left
-   * out.
-   */
   void rehearse(List<SourceFile> files) throws IOException, InterruptedException {
-    try (TableInputs inputs =
-        inputsOf(tasksOf(files, Function.identity()).stream().limit(2).flatMap(List::stream))) {
+    try (TableInputs inputs = inputsOf(files.stream())) {
       if (!files.isEmpty()) {
         var _ = job.runTask(inputs, targets(), null, null);
       }
@@ -219,7 +215,7 @@ final class CodingView extends FileForFileView {
   public Made make(List<UnitOrder<SourceFile>> orders) {
     List<DataFile> files = new ArrayList<>();
     TableMark latest = mark;
-    for (List<UnitOrder<SourceFile>> some : tasksOf(orders, UnitOrder::unit)) {
+    for (List<UnitOrder<SourceFile>> some : tasksOf(orders)) {
       Made made = TableRun.unchecked(() -> makeInOneTask(some));
       checkContinues(latest, made.mark());
       files.addAll(made.files());

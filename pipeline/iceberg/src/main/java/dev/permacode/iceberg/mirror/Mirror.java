@@ -157,7 +157,7 @@ public final class Mirror<U extends View.Unit> {
     return new Preview<>(
         view,
         difference.missing().size(),
-        difference.nextUnits(options.stepBytes),
+        view.stepOf(difference.nextUnits(options.stepBytes)),
         difference.stale().size());
   }
 
@@ -261,7 +261,7 @@ public final class Mirror<U extends View.Unit> {
     checkNoneIsLost(difference.outside(), target, view);
     checkUndoesAll(difference.outside(), target, view, bound);
     TableMetadata shaped = view.shape().applyTo(table.metadata(), difference.missing());
-    List<U> units = difference.nextUnits(options.stepBytes);
+    List<U> units = view.stepOf(difference.nextUnits(options.stepBytes));
     boolean isLast = units.size() == difference.missing().size();
 
     // The branch is opened before any work, since some catalogs have none.

@@ -68,6 +68,13 @@ public interface View<U extends View.Unit> {
     return Optional.empty();
   }
 
+  /**
+   * As many of the first of these units as one step can make, and at least one if there are any.
+   */
+  default List<U> stepOf(List<U> units) {
+    return units;
+  }
+
   /** Writes at least one file for each order, even if it has no rows. */
   Made make(List<UnitOrder<U>> orders);
 

@@ -6,6 +6,7 @@ import dev.permacode.pipeline.support.NamelessFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -32,11 +33,14 @@ import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.PartitionUtil;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.io.LocalOutputFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the live rows of a data file as plain Parquet, with the table's present schema. That is
@@ -117,9 +121,15 @@ final class LiveRows {
     if (mapping != null) {
       reader.withNameMapping(NameMappingParser.fromJson(mapping));
     }
-    reader.idToConstant(
-        PartitionUtil.constantsMap(file, IdentityPartitionConverters::convertConstant));
+    reader.idToConstant(PartitionUtil.constantsMap(file, LiveRows::cellOf));
     return deletes.filter(reader.project(deletes.requiredSchema()).build());
+  }
+
+  /** Iceberg's converter leaves fixed bytes in a buffer, but its rows hold them in an array. */
+  private static @Nullable Object cellOf(Type type, @Nullable Object partitionValue) {
+    return type.typeId() == Type.TypeID.FIXED && partitionValue instanceof ByteBuffer bytes
+        ? ByteBuffers.toByteArray(bytes)
+        : IdentityPartitionConverters.convertConstant(type, partitionValue);
   }
 
   /** Iceberg writes no file for no rows, but a unit needs one, or every run would make it again. */

@@ -1,5 +1,6 @@
 package dev.permacode.iceberg.rows;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Source;
@@ -16,6 +17,7 @@ import dev.permacode.store.ManyFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Metrics;
@@ -37,10 +40,20 @@ import org.apache.iceberg.exceptions.NotFoundException;
 public final class TableInputs implements DatasetSource, Closeable {
   private static final String ENDING = ".parquet";
 
+  /** Each copy keeps a descriptor open until its task ends, and the task needs others too. */
+  private static final long MOST_COPIES =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+          ? Math.max(1, unix.getMaxFileDescriptorCount() / 4)
+          : 256;
+
   /** One data file, with the deletes that apply to it. */
   public record Entry(TableRead read, FileScanTask task) {
     Location location() {
       return read.table().locate(task.file().location());
+    }
+
+    boolean isPlain() {
+      return read.isPlain(task);
     }
   }
 
@@ -58,6 +71,15 @@ public final class TableInputs implements DatasetSource, Closeable {
     return new TableInputs(files.stream().map(file -> new Entry(read, file)).toList(), spillFolder);
   }
 
+  /** How many of these files, from the first, one task has descriptors for. */
+  public static int howManyFit(TableRead read, List<FileScanTask> files) {
+    return IntStream.range(0, files.size())
+        .filter(position -> !read.isPlain(files.get(position)))
+        .skip(MOST_COPIES)
+        .findFirst()
+        .orElse(files.size());
+  }
+
   /** Among the entries, of the file that has this name, or whose output has. */
   public static int positionOf(String name) {
     return Integer.parseInt(Formats.stem(name));
@@ -65,7 +87,7 @@ public final class TableInputs implements DatasetSource, Closeable {
 
   /** Whether other machines can read all of it. */
   public boolean isPlain() {
-    return entries.stream().allMatch(entry -> entry.read.isPlain(entry.task));
+    return entries.stream().allMatch(Entry::isPlain);
   }
 
   @Override
@@ -75,17 +97,20 @@ public final class TableInputs implements DatasetSource, Closeable {
 
   @Override
   public Inputs codes() {
-    // Copies take memory, so they are made on no more threads than there are cores.
-    int atOnce =
-        entries.isEmpty() || !isPlain() ? 1 : entries.getFirst().location().requestsAtOnce();
     SharedDeletes deletes = new SharedDeletes();
-    Parallel.Pending<List<InputFile>> files =
-        () ->
-            Parallel.map(
-                IntStream.range(0, entries.size()).boxed().toList(),
-                atOnce,
-                position -> open(position, deletes));
-    return new Inputs(this, files.getUnchecked(), Set.of(), false);
+    Map<Integer, InputFile> opened = new ConcurrentHashMap<>();
+    List<Integer> positions = IntStream.range(0, entries.size()).boxed().toList();
+    positions.stream()
+        .collect(Collectors.groupingBy(position -> entries.get(position).isPlain()))
+        .forEach(
+            (arePlain, some) -> {
+              // Copies take memory, so they are made on no more threads than there are cores.
+              int atOnce = arePlain ? entries.get(some.getFirst()).location().requestsAtOnce() : 1;
+              Parallel.Pending<List<InputFile>> opening =
+                  () -> Parallel.map(some, atOnce, position -> open(position, deletes));
+              opening.getUnchecked().forEach(file -> opened.put(positionOf(file.name()), file));
+            });
+    return new Inputs(this, positions.stream().map(opened::get).toList(), Set.of(), false);
   }
 
   private InputFile open(int position, SharedDeletes deletes)
@@ -95,7 +120,7 @@ public final class TableInputs implements DatasetSource, Closeable {
     Location original = entry.location();
     Location toRead = original;
     String label = path.endsWith(ENDING) ? path : path + " as " + ENDING;
-    if (!entry.read.isPlain(entry.task)) {
+    if (!entry.isPlain()) {
       NamelessFile copy = NamelessFile.createIn(spillFolder);
       copies.add(copy);
       metricsOfCopies.put(position, copyLiveRows(entry, deletes, copy));

@@ -12,7 +12,10 @@ import dev.permacode.testkit.Minio;
 import dev.permacode.testkit.Ports;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.types.Types;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class TableCatalogTest {
@@ -118,6 +122,25 @@ class TableCatalogTest {
       for (String uri :
           new String[] {"http://" + host, "jdbc:postgresql://" + host + "/a?password=hunter2"}) {
         assertFails(() -> open(Map.of("uri", uri, "warehouse", "wh")), Kind.UNAVAILABLE, "refused");
+      }
+    }
+  }
+
+  @Test
+  @Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCatalogThatIsSilentIsUnavailable() throws Exception {
+    // The kernel takes the connections, and nobody reads them.
+    try (Ports ports = Ports.claim();
+        var silent = new ServerSocket(ports.next(), 50, InetAddress.getLoopbackAddress())) {
+      String host = "127.0.0.1:" + silent.getLocalPort();
+      // The driver has a time limit of its own for the offer of TLS.
+      for (String uri :
+          List.of("http://" + host, "jdbc:postgresql://" + host + "/a?sslmode=disable")) {
+        var settings = CatalogSettings.of("lake", Map.of("uri", uri, "warehouse", "wh"), folder);
+        assertFails(
+            () -> TableCatalog.open(settings, Duration.ofSeconds(1)),
+            Kind.UNAVAILABLE,
+            "could not be opened");
       }
     }
   }

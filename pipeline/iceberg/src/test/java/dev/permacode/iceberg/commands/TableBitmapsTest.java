@@ -8,6 +8,7 @@ import dev.permacode.testkit.Cli.Result;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -142,14 +143,18 @@ final class TableBitmapsTest extends TableWorkbench {
   void aMistypedDayIsRefusedThoughSomeRowsHaveNoTime() throws Exception {
     lake.createEvents();
     lake.addEvents(0, "spring", "ann");
-    for (long id = 1; id <= 2; id++) {
-      bitmap("--since", "all").succeeded();
-      TestLake.append(
-          lake.table("events"),
-          TestLake.EVENTS,
-          List.of(TestLake.row(TestLake.EVENTS, id, "bob", "spring", null)));
-    }
     bitmap("--since", "all").succeeded();
+    TestLake.append(
+        lake.table("events"),
+        TestLake.EVENTS,
+        List.of(TestLake.row(TestLake.EVENTS, 1L, "bob", "spring", null)));
+    bitmap("--since", "all").succeeded();
+    // Several manifests are read in any order. In one, the file with no time always comes first.
+    Table bitmaps = lake.table("users");
+    try (var inOrder = Executors.newSingleThreadExecutor()) {
+      bitmaps.rewriteManifests().clusterBy(_ -> 1).scanManifestsWith(inOrder).commit();
+    }
+    assertThat(TestLake.filesOf(bitmaps).getFirst().partition().get(0, Object.class)).isNull();
     cli.run("count", name("users"), "--where", "ts_day=20260131").failed(1, "20260131");
   }
 

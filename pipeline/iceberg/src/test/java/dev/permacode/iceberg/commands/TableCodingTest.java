@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.testkit.Cli.Result;
 import dev.permacode.testkit.Page;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
@@ -80,6 +82,65 @@ final class TableCodingTest extends TableWorkbench {
     assertThat(lake.rows("coded", "uid"))
         .hasSize(2)
         .containsExactlyInAnyOrderElementsOf(lake.rows("events", "uid"));
+  }
+
+  @Test
+  void theLimitsOnNewStringsHoldForAWholeStepThatHasDeletes() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann", "bob", "gone");
+    TestLake.deleteEqual(lake.table("events"), "uid", "gone");
+    lake.addEvents(0, "spring", "cy", "dee");
+    load("--max-new", 3).failed(1, "would add 4 strings");
+    cli.run("alter", users, "--max-new", 3).succeeded();
+    load().failed(1, "--max-new 4");
+    cli.run("alter", users, "--max-new", 4).succeeded();
+    assertThat(load("--max-new", 4).succeeded().out()).contains("version 1 of", "4 new strings");
+    assertThat(lake.rows("coded", "uid", "uid_code"))
+        .containsExactlyInAnyOrderElementsOf(withCodes(users, "ann", "bob", "cy", "dee"));
+  }
+
+  @Test
+  void deletesApplyThoughTheirPartitionColumnWasPromotedAndDropped() throws Exception {
+    Schema schema =
+        new Schema(
+            NestedField.optional(1, "uid", Types.StringType.get()),
+            NestedField.optional(2, "p", Types.IntegerType.get()));
+    Table events =
+        lake.create("events", schema, PartitionSpec.builderFor(schema).identity("p").build());
+    TestLake.append(
+        events,
+        schema,
+        Stream.of("ann", "bob", "cy").map(user -> TestLake.row(schema, user, -1)).toList());
+    events.updateSchema().updateColumn("p", Types.LongType.get()).commit();
+    TestLake.deleteRowNOfFileN(events);
+    TestLake.deleteEqual(events, "uid", "bob");
+    events.updateSpec().removeField("p").commit();
+    events.updateSchema().deleteColumn("p").commit();
+    load().succeeded();
+    assertThat(lake.rows("coded", "uid", "uid_code")).containsExactly("cy 1");
+    assertThat(load().succeeded().out()).contains("is up to date");
+  }
+
+  @Test
+  void aFileWithDeletesKeepsItsPartitionOfFixedBytes() throws Exception {
+    Schema schema =
+        new Schema(
+            NestedField.optional(1, "uid", Types.StringType.get()),
+            NestedField.optional(2, "p", Types.FixedType.ofLength(2)));
+    Table events =
+        lake.create("events", schema, PartitionSpec.builderFor(schema).identity("p").build());
+    byte[] bytes = {1, -2};
+    TestLake.append(
+        events,
+        schema,
+        List.of(TestLake.row(schema, "ann", bytes), TestLake.row(schema, "bob", bytes)));
+    TestLake.deleteRowNOfFileN(events);
+    load().succeeded();
+    Table coded = lake.table("coded");
+    FileScanTask file = TestLake.filesOf(coded).getFirst();
+    assertThat(file.partition().get(0, ByteBuffer.class)).isEqualTo(ByteBuffer.wrap(bytes));
+    assertThat(file.file().lowerBounds()).containsEntry(2, ByteBuffer.wrap(bytes));
+    assertThat(lake.rows("coded", "uid", "uid_code")).containsExactly("bob 1");
   }
 
   @Test

@@ -303,7 +303,7 @@ Both come of a resume that a rival stops before it has made its evictions.
 It also showed that no load may begin on a resume that the record lacks (`resume_first`), which the first draft of [beginning without the witness](zones.md#a-slow-witness) allowed. One guess was wrong: we thought that an unreadable
 cluster with an *older* owner file must be waited for too, and built that. The model needs no such rule, since an eviction fails that cluster's claim, and it then takes a newer number. It was taken out.
 
-The model has one backup, no relatives, and no restore of a cluster's disks. It counts a code as given once the record has it. A stopped dictionary also shows readers an unconfirmed version if no rival is known to have its codes, which the model leaves out.
+The model has one backup, no relatives, and no restore of a cluster's disks, and so missed [a standby that lost its takeover](bugs/restored-standby-lets-the-original-go-on.md). It counts a code as given once the record has it. A stopped dictionary also shows readers an unconfirmed version if no rival is known to have its codes, which the model leaves out.
 
 ### What was run
 

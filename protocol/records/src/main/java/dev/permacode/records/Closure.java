@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param erasedMillis that of the newest erasure that the catalog is known to lack, or 0
  * @param breaksATie whether the highest code was never given, and only has a resume go on above
  *     another cluster's that named the code before it
+ * @param hasRival whether another cluster may be going on with the dictionary, and erasing from it
  */
 public record Closure(
     @Tag(1) long dictionary,
@@ -19,22 +20,35 @@ public record Closure(
     @Tag(3) long highestCode,
     @Tag(4) Optional<StoredAlteredRule> lostRule,
     @Tag(value = 5, since = 5) long erasedMillis,
-    @Tag(value = 810, since = 6) boolean breaksATie) {
+    @Tag(value = 810, since = 6) boolean breaksATie,
+    @Tag(value = 811, since = 6) boolean hasRival) {
   public Closure(long dictionary, String evidence, long highestCode) {
-    this(dictionary, evidence, highestCode, Optional.empty(), 0, false);
+    this(dictionary, evidence, highestCode, Optional.empty(), 0, false, false);
   }
 
   public Closure withLostRule(Optional<StoredAlteredRule> rule) {
-    return new Closure(dictionary, evidence, highestCode, rule, erasedMillis, breaksATie);
+    return new Closure(dictionary, evidence, highestCode, rule, erasedMillis, breaksATie, hasRival);
   }
 
   public Closure withLostErasure(long millis) {
     return new Closure(
-        dictionary, evidence, highestCode, lostRule, Math.max(erasedMillis, millis), breaksATie);
+        dictionary,
+        evidence,
+        highestCode,
+        lostRule,
+        Math.max(erasedMillis, millis),
+        breaksATie,
+        hasRival);
   }
 
   public Closure breakingATie(boolean doesSo) {
-    return new Closure(dictionary, evidence, highestCode, lostRule, erasedMillis, doesSo);
+    return new Closure(dictionary, evidence, highestCode, lostRule, erasedMillis, doesSo, hasRival);
+  }
+
+  /** A rival that it knows of already stays. */
+  public Closure withRival(boolean hasOne) {
+    return new Closure(
+        dictionary, evidence, highestCode, lostRule, erasedMillis, breaksATie, hasRival || hasOne);
   }
 
   /** The highest code that may be in use. */

@@ -96,10 +96,15 @@ final class FencePlants {
           new Plant(
               "an eviction says nothing once its cluster's record is unread",
               "test RivalsTest aRivalsUnreadableRecordIsNotPassedOver",
-              new Edit(
-                  "server.witness.Rivals",
-                  "!found.entries().containsKey(ClusterRecord.nameOf(it.cluster()))",
-                  "false")),
+              new Edit("server.witness.Rivals", "!isToldOf(it, found)", "false")),
+          new Plant(
+              "nor once that record has lost the takeover",
+              "test FormerOwnersTest norIfTheStandbysRecordWasLostToo",
+              new Edit("server.witness.Rivals", "&& !it.isFreshRestore()", "")),
+          new Plant(
+              "a standby that gives up a lost takeover takes it out of its record",
+              "test FormerOwnersTest norIfItsOwnWasLostWithTheEviction",
+              new Edit(ROUND, "|| standing.isLostTakeover(seen)", "")),
           new Plant(
               "a resume passes over an owner that can't be read",
               "test RivalsTest norIsADamagedOneEvenByALeaderThatNeverReadIt",

@@ -308,10 +308,11 @@ final class CommandEffects {
               .map(
                   old ->
                       !closure.covers(old)
-                          ? old
+                          ? old.withRival(closure.hasRival())
                           : closure
                               .withLostRule(old.lostRule())
-                              .withLostErasure(old.erasedMillis()))
+                              .withLostErasure(old.erasedMillis())
+                              .withRival(old.hasRival()))
               .orElse(closure));
     }
   }

@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.records.Closure;
 import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.server.catalog.Catalog;
@@ -70,8 +71,9 @@ public final class DecodeLeases {
       ErasureFiles.Listing listing =
           look.map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY);
       Duration holds = Lease.LONGEST;
-      if (catalog.state(dictionary).isUnresumedRestore()) {
-        // Only the witness tells a standby of its original's erasures.
+      boolean hasRival = catalog.state(dictionary).closure().filter(Closure::hasRival).isPresent();
+      if (hasRival || catalog.state(dictionary).isUnresumedRestore()) {
+        // Only the witness tells of the erasures in the copy that takes loads.
         holds =
             look.filter(ListWatch.Look::isTheClusters)
                 .map(it -> Lease.LONGEST.minus(office.scheduler.since(it.startNanos())))
@@ -80,7 +82,9 @@ public final class DecodeLeases {
       String whyNot = "";
       if (!holds.isPositive()) {
         whyNot =
-            "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
+            hasRival
+                ? "A dictionary that another cluster has stopped decodes only while the leader can read the witness, which tells of that cluster's erasures. See 'permacode status'."
+                : "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
       } else if (catalog.state(dictionary).isStopped()
           && gaps.lacksDated(spec, witness.otherHistories(false), listing)) {
         whyNot = LACKS_DATED;

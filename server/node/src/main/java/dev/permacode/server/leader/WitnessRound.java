@@ -349,7 +349,9 @@ final class WitnessRound {
   /** A dictionary that the catalog has gets a new record. Every other keeps its own for ever. */
   private Stream<Reached> toCarry(Reached seen, boolean isOwed) {
     // Nothing is written of a forked dictionary, so what the witness had of it must stay.
-    if (isOwed || Arrays.stream(standing.heirsOf(seen)).anyMatch(forks::containsKey)) {
+    if (isOwed
+        || Arrays.stream(standing.heirsOf(seen)).anyMatch(forks::containsKey)
+        || standing.isLostTakeover(seen)) {
       return Stream.of(seen);
     }
     return catalog.has(seen.dictionary()) ? Stream.empty() : Stream.of(seen.asDropped());

@@ -215,6 +215,7 @@ public record Claims(
                     .limit(1)
                     // The catalog takes no stop for a code that it has been resumed after.
                     .map(it -> new Closure(copy.dictionary(), tooBusy(it), copy.head().size() + 1)))
+        .map(it -> it.withRival(catalog.topology().level() >= 6))
         .toList();
   }
 

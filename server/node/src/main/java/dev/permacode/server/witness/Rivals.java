@@ -77,7 +77,8 @@ public final class Rivals {
                       .formatted(theirs.name(), size(), file)
                   + (isTie ? " Both were resumed after that code, so it needs a higher one." : ""),
               isTie ? size() + 1 : size())
-          .breakingATie(isTie && mayUseFormatSix);
+          .breakingATie(isTie && mayUseFormatSix)
+          .withRival(mayUseFormatSix);
     }
 
     /** A resume that was stopped before it was confirmed may never have evicted the rival. */
@@ -99,21 +100,31 @@ public final class Rivals {
   private final Contents own;
   private final SortedMap<String, WitnessEntry> strangers;
 
-  /** An eviction stands in for a record that can't be read. */
+  /** An eviction stands in for a record that can't be read, or has lost that takeover. */
   public Rivals(Catalog catalog, Contents own, WitnessFiles.Strangers found) {
     this.catalog = catalog;
     this.own = own;
     this.strangers = new TreeMap<>(found.entries());
     Stream.concat(Stream.of(own.record()), own.recordsOfKin().stream())
         .flatMap(it -> it.record().evictions().stream())
-        .filter(it -> !found.entries().containsKey(ClusterRecord.nameOf(it.cluster())))
+        .filter(it -> !isToldOf(it, found))
         .collect(
             Collectors.groupingBy(
                 it -> ClusterRecord.nameOf(it.cluster()),
                 Collectors.mapping(WitnessRecord.Eviction::copy, Collectors.toList())))
         .forEach(
             (file, copies) ->
-                strangers.put(file, new WitnessEntry(copies, List.of(), new long[0])));
+                strangers.put(file, new WitnessEntry(copies, reachedIn(file, found), new long[0])));
+  }
+
+  private static List<Reached> reachedIn(String file, WitnessFiles.Strangers found) {
+    WitnessEntry entry = found.entries().get(file);
+    return entry == null ? List.of() : WitnessFiles.reachedIn(List.of(entry));
+  }
+
+  private static boolean isToldOf(WitnessRecord.Eviction eviction, WitnessFiles.Strangers found) {
+    return reachedIn(ClusterRecord.nameOf(eviction.cluster()), found).stream()
+        .anyMatch(it -> it.dictionary() == eviction.copy().dictionary() && !it.isFreshRestore());
   }
 
   /** A restore that has yet to be resumed gives no codes, and its resume answers for the rest. */
@@ -133,7 +144,11 @@ public final class Rivals {
         .map(it -> it.stop(catalog.topology().level() >= 6))
         .filter(
             stop ->
-                catalog.state(stop.dictionary()).closure().filter(it -> it.covers(stop)).isEmpty())
+                catalog
+                    .state(stop.dictionary())
+                    .closure()
+                    .filter(it -> it.covers(stop) && (it.hasRival() || !stop.hasRival()))
+                    .isEmpty())
         .toList();
   }
 

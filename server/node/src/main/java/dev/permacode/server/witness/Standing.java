@@ -340,6 +340,19 @@ public final class Standing {
     }
   }
 
+  /**
+   * Whether it is of a takeover that the catalog has lost, and has yet to make again. Other
+   * clusters pass over a fresh restore, so only this record keeps them from giving those codes.
+   */
+  public boolean isLostTakeover(Reached seen) {
+    synchronized (catalog) {
+      return !seen.isFreshRestore()
+          && catalog.has(seen.dictionary())
+          && catalog.state(seen.dictionary()).isUnresumedRestore()
+          && !isPartOf(seen, seen.dictionary());
+    }
+  }
+
   /** Whether it has gone on an operator's word. */
   public boolean isDropped(Reached seen) {
     return !catalog.has(seen.dictionary())

@@ -2,14 +2,20 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.protocol.Lease;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +81,44 @@ class LeasesTest extends StaleNode {
     change("drop");
 
     assertThatAnnIsGoneAtTheStaleNode();
+  }
+
+  @Test
+  void norWhenADropIsRepeatedToTheNextLeader() {
+    scene.world.runFor(Lease.LONGEST);
+    Host leader = cluster.leader().orElseThrow();
+    isolateWithALease();
+    Scene.Client operator = scene.new Client();
+    CompletableFuture<?> drop = operator.start(it -> it.drop(IDS));
+    scene.world.runFor(Duration.ofMillis(700));
+    assertThat(call(Permacode::list)).isEmpty();
+    leader.handOverLead();
+    assertThat(
+            scene.world.runUntil(
+                () -> cluster.leader().filter(it -> !it.equals(leader)).isPresent(), A_WHILE))
+        .isTrue();
+    letTheStaleNodeAnswerOnePulse();
+
+    assertThat(scene.finish(drop)).isCompleted();
+
+    assertThat(decodeAtTheStaleNode()).isCompletedExceptionally();
+  }
+
+  /** A new leader waits for a node that it has not heard, which would outlast the lease. */
+  private void letTheStaleNodeAnswerOnePulse() {
+    Host leader = cluster.leader().orElseThrow();
+    cluster.network.mend(leader.name(), stale.name());
+    cluster.network.mend(stale.name(), leader.name());
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
+            if (request instanceof NodeRequest.Pulse && from.equals(stale.process())) {
+              cluster.network.swallow(leader.name(), stale.name());
+              cluster.network.swallow(stale.name(), leader.name());
+            }
+          }
+        });
   }
 
   private void assertThatAnnIsGoneAtTheStaleNode() {

@@ -5,6 +5,7 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Dropped;
 import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes a change hold everywhere: each process that has a {@link Lease} ends it, or that is waited
@@ -35,7 +37,7 @@ final class LeaseEnds {
   private final LeaseNotes notes;
   private final SharedWork<Boolean> endings;
 
-  /** The dictionaries of which an earlier leader may have granted leases. */
+  /** The dictionaries of which an earlier leader may have granted leases, even dropped ones. */
   private final Set<Long> inherited;
 
   private final Deadline earlierLeadersLeases;
@@ -47,9 +49,11 @@ final class LeaseEnds {
     this.office = office;
     this.notes = notes;
     this.endings = new SharedWork<>(office.scheduler);
+    Topology topology = office.catalog.topology();
     this.inherited =
-        office.catalog.topology().layouts().stream()
-            .map(it -> it.spec().id())
+        Stream.concat(
+                topology.layouts().stream().map(it -> it.spec().id()),
+                topology.dropped().stream().map(Dropped::dictionary))
             .collect(Collectors.toSet());
     this.earlierLeadersLeases = new Deadline(office.scheduler, Lease.LONGEST);
   }

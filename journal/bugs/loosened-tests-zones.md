@@ -44,3 +44,5 @@ In each, a load commits "x" as code c in version v, and the witness never gets v
 It is [the same fault](unconfirmed-version-is-shown-and-given-again.md) as one that was fixed for dictionaries that are open.
 
 A stopped dictionary should show only what the record has or the catalog has noted as witnessed, and `judge` should note forks before it proposes stops. Each schedule needs a test.
+
+Both faults have since been fixed: [this one](stopped-dictionary-shows-an-unconfirmed-version.md), and [the repeated drop](repeated-drop-skips-earlier-leases.md).

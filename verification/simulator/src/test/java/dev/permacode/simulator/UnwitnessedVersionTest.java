@@ -62,6 +62,38 @@ class UnwitnessedVersionTest extends OperatedCluster {
   }
 
   @Test
+  void soDoesADictionaryThatIsStoppedForAnothersLoss() {
+    create("other");
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> before = scene.copyDisks();
+    witness.detainSwaps();
+    failure(Kind.OUTCOME_UNKNOWN, it -> load(it, IDS, "banana"));
+    List<Drive.Image> unconfirmed = scene.copyDisks();
+    cluster.hosts().forEach(Host::losePower);
+    witness.endDetention();
+    restore(before);
+    load("other", "x");
+    restore(unconfirmed);
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+
+    failure(Kind.HALTED, it -> it.dictionary(IDS).at(2));
+    assertThatOnlyTheFirstVersionIsShown();
+    run(it -> it.dictionary(IDS).rule());
+  }
+
+  @Test
+  void aStoppedOneShowsAVersionThatTheWitnessHasGoneBeyond() {
+    commitUnconfirmed();
+    List<Drive.Image> unnoted = scene.copyDisks();
+    witness.setHealth(Health.SOUND);
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+    restore(unnoted);
+
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    assertThat(call(it -> it.dictionary(IDS).at(2)).size()).isEqualTo(2);
+  }
+
+  @Test
   void noLoadBeginsOnOne() {
     witness.setHealth(Health.HANGING);
     CompletableFuture<Long> banana = scene.new Client().start(it -> load(it, IDS, "banana"));

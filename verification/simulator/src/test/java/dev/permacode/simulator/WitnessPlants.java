@@ -34,6 +34,14 @@ final class WitnessPlants {
               new Edit(LEADER, "witness.requireRecordOf(dictionary, head);", ""),
               new Edit(LEADER, "witness.requireFitToRead(dictionary, head);", "")),
           new Plant(
+              "a restore's record stands in for its head",
+              "test EndOfARestoreTest theLatestIsNotTheEmptyVersion",
+              new Edit(KEEPER, "!it.isFreshRestore()", "true")),
+          new Plant(
+              "a stopped dictionary shows an unconfirmed version",
+              "test UnwitnessedVersionTest soDoesADictionaryThatIsStoppedForAnothersLoss",
+              new Edit(KEEPER, "&& mayHaveUnconfirmedCodes(dictionary, version)", "&& false")),
+          new Plant(
               "a write that has lost its race confirms",
               "test WitnessTest ofTwoHistoriesThatBothRunOnlyOneConfirmsACode",
               new Edit(

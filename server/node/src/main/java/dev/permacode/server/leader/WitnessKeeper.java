@@ -363,7 +363,7 @@ final class WitnessKeeper {
    * The same, but a leader that has never reached the witness goes by what earlier ones saw there.
    * Nothing after a fork is fit.
    */
-  void requireFitToRead(long dictionary, long version) {
+  void requireFitToName(long dictionary, long version) {
     if (!await(() -> has(dictionary, version) || (isStopped(dictionary) && hasVouched()))
         && (records.isPresent() || catalog.isUnconfirmed(dictionary, version))) {
       throw whyLoadsWait();
@@ -372,6 +372,22 @@ final class WitnessKeeper {
     if (fork.isPresent()) {
       throw new PermacodeException(PermacodeException.Kind.HALTED, fork.get().advice());
     }
+  }
+
+  /** The same, and a stop excuses nothing: another history may give an unconfirmed code again. */
+  void requireFitToRead(long dictionary, long version) {
+    requireFitToName(dictionary, version);
+    if (!has(dictionary, version) && mayHaveUnconfirmedCodes(dictionary, version)) {
+      catalog.refuseIfClosed(dictionary);
+      throw PermacodeException.unavailable("The dictionary was resumed just then.");
+    }
+  }
+
+  /** A restore's codes are its backup's, and old disks may lack the note of a confirmed version. */
+  private boolean mayHaveUnconfirmedCodes(long dictionary, long version) {
+    return catalog.isUnconfirmed(dictionary, version)
+        && !catalog.state(dictionary).isUnresumedRestore()
+        && version > standing.lastSeen(round.judged()).getOrDefault(dictionary, 0L);
   }
 
   /** By the last check. */
@@ -436,13 +452,17 @@ final class WitnessKeeper {
                 || catalog.isConfirmedMember(id));
   }
 
-  /** The newest version that anyone may have been told of, if that is not this head. */
+  /**
+   * The newest version that anyone may have been told of, if that is not this head. A restore is
+   * recorded at any point on its way, so its record names no version that ever was the latest.
+   */
   OptionalLong lastRecordedBefore(long dictionary, long head) {
     // Voters show readers whatever the catalog has noted, so a note on its way is awaited.
     long offered =
         Optional.ofNullable(landed.get(dictionary)).map(it -> it.head().version()).orElse(0L);
     await(() -> has(dictionary, offered) || isStopped(dictionary));
     return record(dictionary).stream()
+        .filter(it -> !it.isFreshRestore())
         .mapToLong(it -> it.head().version())
         .filter(version -> version < head && !isStopped(dictionary))
         .filter(version -> version >= offered)

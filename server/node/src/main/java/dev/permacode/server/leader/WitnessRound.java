@@ -308,11 +308,11 @@ final class WitnessRound {
       if (!catalog.state(stop.dictionary()).isStopped()) {
         LOG.log(Level.ERROR, stop.evidence());
       }
+      // The stop may take effect long before its proposal returns, if that ever does.
+      noteForks(contents, rivals);
       office.propose(new Command.Close(List.of(stop)));
     }
-    Map<Long, Fork> found = standing.forks(contents);
-    rivals.forks().forEach((dictionary, fork) -> found.merge(dictionary, fork, Fork::orWorse));
-    forks = found;
+    noteForks(contents, rivals);
     judged = seen;
     successors = rivals.successors();
     List<Reached> lost = lastOfEach(seen.stream().filter(standing::lacks));
@@ -340,6 +340,12 @@ final class WitnessRound {
     seen.forEach(this::stopOutrunRelatives);
     gone = lastOfEach(seen.stream().flatMap(each -> toCarry(each, owed.contains(each))));
     return gone;
+  }
+
+  private void noteForks(Contents contents, Rivals rivals) {
+    Map<Long, Fork> found = standing.forks(contents);
+    rivals.forks().forEach((dictionary, fork) -> found.merge(dictionary, fork, Fork::orWorse));
+    forks = found;
   }
 
   private boolean isOwed(Reached seen) {

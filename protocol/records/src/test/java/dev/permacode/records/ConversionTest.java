@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -26,14 +27,14 @@ class ConversionTest {
     assertThat(StoredHead.of(head).toHead()).isEqualTo(head);
   }
 
-  /** No part is zero, and numbers near each other differ. They are small enough for any field. */
+  /** Numbers near each other differ. Each is small enough for any field, and a valid level. */
   private Object filled(Type type) {
     if (type instanceof ParameterizedType holder) {
       Object element = filled(holder.getActualTypeArguments()[0]);
       return holder.getRawType() == List.class ? List.of(element) : Optional.of(element);
     }
     Class<?> raw = (Class<?>) type;
-    int number = 2 + numbers++ % 6;
+    int number = FormatLevel.OLDEST + numbers++ % 6;
     if (raw.isRecord()) {
       return filledRecord(raw);
     } else if (raw.isEnum()) {

@@ -64,7 +64,8 @@ class LastingClientTest {
   void itLoadsIntoARestoredClusterThatHasComeToItsRevisionByAnotherWay() {
     awaitPlacementOn(4);
     List<Drive.Image> copy = scene.copyDisks();
-    scene.host(3).retire();
+    // Each start raises the revision, so both ways have as many.
+    restore(copy.subList(0, 3));
     scene.cluster.addHost(copy.get(3));
     awaitPlacementOn(4);
     client.call(_ -> ids.verify(1));

@@ -38,7 +38,7 @@ final class LoadPlants {
                   "true")),
           new Plant(
               "R2 pieces that share a slice get the codes of its first strings",
-              "test SharedSlicesTest runsOutsideTheCrewAddNothingAndTheOthersGetTheirOwnCodes",
+              "test SharedSlicesTest aWholeCrewGetsItsOwnCodes",
               new Edit("server.replica.Candidates", "members == null ? i : members[i]", "i")),
           new Plant(
               "R5 a piece is sent again with its hits in place of its misses",

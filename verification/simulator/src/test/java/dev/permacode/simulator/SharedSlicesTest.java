@@ -45,6 +45,16 @@ class SharedSlicesTest {
 
   @Test
   void runsOutsideTheCrewAddNothingAndTheOthersGetTheirOwnCodes() {
+    loadAndCheck(IntStream.range(0, RUNS).filter(run -> run % 4 != 3).toArray());
+  }
+
+  /** With no string left out of a slice, no run falls back on looking its strings up. */
+  @Test
+  void aWholeCrewGetsItsOwnCodes() {
+    loadAndCheck(IntStream.range(0, RUNS).toArray());
+  }
+
+  private void loadAndCheck(int[] crew) {
     Load load = client.call(_ -> ids.begin(LoadOptions.defaults()));
     List<Contribution> runs = new ArrayList<>();
     List<RowStream> streams = new ArrayList<>();
@@ -62,7 +72,6 @@ class SharedSlicesTest {
     }
     List<CompletableFuture<Receipt>> sent =
         runs.stream().map(run -> client.start(_ -> run.deliver(load.ticket()))).toList();
-    int[] crew = IntStream.range(0, RUNS).filter(run -> run % 4 != 3).toArray();
     sent.forEach(each -> assertThat(scene.finish(each)).isCompleted());
 
     LoadResult result =

@@ -120,6 +120,20 @@ public final class RestoreRun {
             ? wish.shards
             : earlier.map(DictionaryInfo::shards).orElse(backup.spec.shards());
     requireShards(backup, name, earlier.map(DictionaryInfo::shards).orElse(shards), shards);
+    boolean catchesUp =
+        earlier
+            .filter(
+                it ->
+                    it.state() == DictionaryInfo.State.CATCHING_UP
+                        || (it.state() == DictionaryInfo.State.HELD
+                            && it.version() < backup.head().version()))
+            .isPresent();
+    if (catchesUp && backup.laterErasures() != 0) {
+      throw new PermacodeException(
+          Kind.EXISTS,
+          "'%s' may have values that a later version of the backup erases. Catch up with the newest version, or drop it and run this again."
+              .formatted(name));
+    }
     long id =
         (context.scheduler().randomLong() & ~ERASURE_BITS)
             | (backup.laterErasures() & ERASURE_BITS);
@@ -139,17 +153,7 @@ public final class RestoreRun {
                 from));
     ShardMap shardMap = new ShardMap(context, topology);
     requireShards(backup, name, shardMap.spec.shards(), shards);
-    boolean catchesUp =
-        earlier
-            .filter(
-                it ->
-                    it.state() == DictionaryInfo.State.CATCHING_UP
-                        || (it.state() == DictionaryInfo.State.HELD
-                            && it.version() < backup.head().version()))
-            .isPresent();
-    if (!catchesUp
-        && backup.laterErasures() != 0
-        && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
+    if (backup.laterErasures() != 0 && ((shardMap.spec.id() ^ id) & ERASURE_BITS) != 0) {
       throw new PermacodeException(
           Kind.EXISTS,
           "'%s' is an earlier try, which may have values that have since been erased from the backup. Drop it, and run this again."

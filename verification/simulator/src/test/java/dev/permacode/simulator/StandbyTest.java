@@ -3,7 +3,9 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.backup.Backup;
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.backup.Watcher;
 import dev.permacode.client.Permacode;
@@ -55,6 +57,34 @@ class StandbyTest extends OperatedCluster {
 
   private static void assertRefused(Scene.Client at, Function<Permacode, ?> work, String why) {
     at.call(it -> assertThatThrownBy(() -> work.apply(it)).hasMessageContaining(why));
+  }
+
+  @Test
+  void itRefusesEvenAnErasureThatFindsNothing() {
+    load(IDS, "ann");
+    backUp(IDS);
+
+    assertRefused(
+        startAStandby(),
+        it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {Codes.NONE})),
+        "has not been resumed");
+  }
+
+  @Test
+  void itCatchesUpWithNoVersionFromBeforeAnErasure() {
+    load(IDS, SECRET);
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    load(IDS, "bob");
+    erase(SECRET);
+    backUp(IDS);
+    Backup earlier = Backup.open(new LocalFile(backup), OptionalLong.of(2));
+
+    assertRefused(
+        standby, it -> RestoreRun.restore(it, earlier, IDS, 3, Watcher.NONE), "later version");
+
+    assertThat(standby.call(StandbyTest::state)).isEqualTo(State.HELD);
+    standby.call(it -> restoreBackup(it, IDS));
   }
 
   @Test

@@ -105,6 +105,14 @@ final class EraseRequests {
   private void refuseUnlessErasable(CatalogRequest.Erase request) {
     long dictionary = request.dictionary();
     requireCurrentCatalog(dictionary);
+    refuseIfUnresumed(catalog, dictionary);
+    if (!catalog.knows(dictionary, request.at())) {
+      throw request.at().notInThisHistory();
+    }
+    new ErasedIds(catalog, dictionary).requireNoStraysSince(request.at().version());
+  }
+
+  static void refuseIfUnresumed(Catalog catalog, long dictionary) {
     // It throws for one that has been dropped, which no version is in either.
     String name = catalog.topology().layout(dictionary).spec().name();
     if (catalog.state(dictionary).isUnresumedRestore()) {
@@ -112,10 +120,7 @@ final class EraseRequests {
           PermacodeException.Kind.HALTED,
           "'%1$s' is a restore that has not been resumed. Erase from its original, and this copy hides the values too. Or first run 'permacode resume %1$s'."
               .formatted(name));
-    } else if (!catalog.knows(dictionary, request.at())) {
-      throw request.at().notInThisHistory();
     }
-    new ErasedIds(catalog, dictionary).requireNoStraysSince(request.at().version());
   }
 
   /**

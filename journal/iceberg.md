@@ -213,7 +213,20 @@ This is one run on an idle 32-core EPYC, in seconds. Odd hours ran from the righ
 - **The slow hours wait.** The table's took 42 to 55 core-seconds whatever their length. The folder's reading and joining stayed at 1.0 to 1.2 s, and only its writing varied, as `dd` did.
 - **The wrong guess was fresh memory.** Direct writes halved the kernel's time, from about 9 core-seconds to 4, and were no quicker or steadier. So they were removed.
 - **That leaves the disk,** which [takes about 10 GB quickly and then crawls](first-load.md#the-disk). Each turn wrote about 8 GB in 15 s. The five hours above that came just after `dd` took 4.0 to 8.4 s.
-- **The order was unfair,** since no folder came just after `dd` or Spark. So the table's 1.74 times the folder may be the order's, and the table's phases were not yet reported. The benchmark now rests before each turn, has `dd` as a turn of its own, and shows those phases. It has not been run so at full size.
+- **The order was unfair,** since no folder came just after `dd` or Spark. So the table's 1.74 times the folder may be the order's, and the table's phases were not yet reported. The benchmark now rests before each turn, has `dd` as a turn of its own, and shows those phases.
+
+The corrected benchmark then ran once at full size, at d9cd9a5b, with every code checked.
+
+| Hour | Table (its write phase) | Folder (its write phase) | `dd` | Spark |
+|---|---|---|---|---|
+| 1 | 3.36 (1.52) | 2.35 (1.07) | 0.77 | 8.55 |
+| 2 | 2.26 (0.90) | 3.12 (1.87) | 0.74 | 7.34 |
+| 3 | 5.06 (2.13) | 2.81 (0.97) | 0.79 | 7.02 |
+| 4 | 2.31 (0.83) | 5.51 (4.01) | 0.81 | 7.60 |
+
+The table takes 0.96 of the folder's median, and Spark 2.6 times the table's. Both ways' noise is in their writing. But `dd` was steady this time, so the disk's burst doesn't explain it.
+In the table's hours 1 and 3, 0.6 and 1.7 s lie outside the phases, against 0.2 in the others. That is its planning and commit, with their flushes, and was not traced further.
+With a steady `dd` of 0.8 s and 1.1 s for reading and joining before it, an hour that writes after its commit can't take under 1.9 s here, which is 3.9 times Spark's speed.
 
 **The floor.** Five times Spark's speed is 1.35 s, and `dd` took 1.1 to 2.6 s for the output alone. The nodes flush 1.4 to 2.5 GB more on the same disk. So that goal is out of reach there while the values are copied. The best hours, of 2.2 s, were three times Spark's speed.
 They are the sum of reading, joining and writing, since only each file's first row group is copied before the commit. Copying all of them early would need gaps for the codes, and could save about 0.6 s [E].

@@ -141,10 +141,15 @@ class PlantedBugTest {
         return output;
       }
     }
-    String[] command = plant.command().split(" ");
-    return last < ELUSIVE
-        ? Fork.simulate(classPath, 2, command)
-        : Fork.simulateAtLength(classPath, command);
+    int early = last < ELUSIVE ? Math.min(count, ELUSIVE) : 0;
+    String output = early == 0 ? "" : Fork.simulate(classPath, 2, searchOf(first, early));
+    return early == count || !firstFailure(output).isEmpty()
+        ? output
+        : Fork.simulateAtLength(classPath, searchOf(first + early, count - early));
+  }
+
+  private static String[] searchOf(int first, int count) {
+    return new String[] {"run", String.valueOf(first), String.valueOf(count), "1"};
   }
 
   private static String firstFailure(String output) {

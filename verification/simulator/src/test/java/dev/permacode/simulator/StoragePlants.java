@@ -109,6 +109,7 @@ final class StoragePlants {
               new Edit("server.replica.Departures", "others.hasOnDisk(node, shard)", "true")),
           new Plant(
               "R8 an old pulse lets an unreadable file go",
+              "test UnreadableFileTest itStaysWhileTheLoadThatWroteItIsOpen",
               new Edit(
                   "storage.PackHoldings", "progress.isClosedThrough(lastAttemptFound)", "true")),
           new Plant(

@@ -34,7 +34,7 @@ The shares are of the nodes' samples, before and after, in single runs on those 
 |---|---|
 | Each change of the log woke every task of the voter. One task now tests the conditions of those that wait for something rare (`Sleepers`). | Their waking was 9% of a load of one row, and about 2.5% of a stream. It is now 1% of a stream. |
 | Each rebase counted the strings of all links of every shard. A chain now carries its count. | It was 2% of a load of 1,000 rows, and is now too small to show. |
-| A stream's calls were all looked up before their load, though with 30% of new rows none is ever known. They now skip that (`SkippedLookups`). | From 11.5% of a stream to about 2.5%, in its first form. |
+| A stream's calls were all looked up before their load, though with 30% of new rows none is ever known. They now skip that (`SkippedLookups`), unless loads stall or theirs is refused. | From 11.5% of a stream to about 2.5%, in its first form. |
 | After a slow load, the joiner lingered for a quarter of its time. Now it is 20 ms at most. | By arithmetic, 100 ms a load with a slow witness. The runs below don't show it. |
 
 **The first form of the skipping was wrong.** It skipped for 2 s after a load whose calls had all been new. Known values then made empty versions, and a seed found a load with no rows.

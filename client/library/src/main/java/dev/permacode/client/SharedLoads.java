@@ -200,7 +200,7 @@ final class SharedLoads {
             mayBeNoRefusal
                 ? new PermacodeException(Kind.UNAVAILABLE, AssignCall.reasonOf(cause), cause)
                 : cause;
-        waiting.forEach(calls -> fail(calls, untried));
+        waiting.forEach(calls -> failUnlessKnown(calls, untried));
         return;
       }
     }
@@ -230,8 +230,11 @@ final class SharedLoads {
       return Optional.empty();
     } catch (RuntimeException | Error failure) {
       Kind kind = failure instanceof PermacodeException known ? known.kind() : Kind.OUTCOME_UNKNOWN;
-      if (kind != Kind.INVALID) {
-        fail(joined, kind == Kind.OUTCOME_UNKNOWN ? AssignCall.outcomeUnknown(failure) : failure);
+      if (kind == Kind.OUTCOME_UNKNOWN) {
+        fail(joined, AssignCall.outcomeUnknown(failure));
+        return Optional.of(failure);
+      } else if (kind != Kind.INVALID) {
+        failUnlessKnown(joined, failure);
         return Optional.of(failure);
       } else if (Ruling.RIVAL_IS_UNREAD.equals(failure.getMessage())) {
         joined.forEach(this::retryInTime);
@@ -241,7 +244,7 @@ final class SharedLoads {
         waiting.addFirst(joined.subList(joined.size() / 2, joined.size()));
         waiting.addFirst(joined.subList(0, joined.size() / 2));
       } else {
-        fail(joined, failure);
+        failUnlessKnown(joined, failure);
       }
       return Optional.empty();
     }
@@ -330,6 +333,22 @@ final class SharedLoads {
       Codes codes = stream.nextCodes(calls.get(i).cells.count());
       calls.get(i).complete(codes, invalid[i], version);
     }
+  }
+
+  /**
+   * After a load that surely committed nothing. A call that skipped its lookup may not have needed
+   * it, and gets that lookup now, unless its time is up.
+   */
+  private void failUnlessKnown(List<AssignCall> calls, Throwable failure) {
+    List<AssignCall> mayBeKnown = new ArrayList<>();
+    for (AssignCall call : calls) {
+      if (call.skippedLookup && !call.toRetry.passed()) {
+        mayBeKnown.add(call);
+      } else {
+        call.fail(failure);
+      }
+    }
+    lookups.add(mayBeKnown);
   }
 
   private static void fail(List<AssignCall> calls, Throwable failure) {

@@ -40,6 +40,10 @@ final class JoinerPlants {
               "test JoinerTest aKnownValueThatSkippedItsLookupIsAnsweredWhenLoadsStall",
               new Edit("client.SkippedLookups", "lookUpLate.accept(stalled);", "")),
           new Plant(
+              "a known value that skipped its lookup fails with the others' load",
+              "test JoinerTest norDoesItFailWithALoadThatIsRefusedAtOnce",
+              new Edit("client.SharedLoads", "call.skippedLookup &&", "false &&")),
+          new Plant(
               "a joiner goes on under any name",
               "test JoinerTest knownValuesAreNotAnsweredByADictionaryThatHasJustLostItsName",
               new Edit("client.Joiner", "requiring(terms.name())", "requiring(\"\")")),

@@ -10,12 +10,14 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.AssignedCalls;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.core.wire.Codec;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Wiretap;
@@ -197,6 +199,42 @@ class JoinerTest extends ScriptedCluster {
 
     stalls.set(false);
     assertAllAnswered();
+  }
+
+  @Test
+  void norDoesItFailWithALoadThatIsRefusedAtOnce() {
+    List<Producer> producers = producers(3);
+    Producer known = new Producer();
+    Producer unknown = new Producer();
+    long code = known.call(fresh(1).getFirst()).join().codes().get(0);
+    stream(producers, SECOND);
+    int loads = writers.size();
+    while (writers.size() == loads) {
+      stream(producers, Duration.ofMillis(5));
+    }
+    stream(producers, Duration.ofMillis(150));
+    scene.world.runFor(Duration.ofMillis(60));
+    cluster.network.garbleRepliesOf(cluster.leader().orElseThrow().name(), JoinerTest::refuseLoad);
+    encodes = 0;
+    CompletableFuture<Assigned> ofKnown = known.start(List.of("1"));
+    CompletableFuture<Assigned> ofUnknown = unknown.start(fresh(1));
+    scene.world.runFor(Duration.ofMillis(20));
+    assertThat(encodes).as("lookups, before the refusal").isZero();
+    scene.world.runFor(SECOND);
+
+    assertThat(ofKnown).isCompleted();
+    assertThat(ofKnown.join().codes().get(0)).isEqualTo(code);
+    assertThat(kindOf(ofUnknown)).isEqualTo(Kind.DISK_FULL);
+  }
+
+  private static byte[] refuseLoad(byte[] reply) {
+    try {
+      return Codec.decode(Reply.class, reply) instanceof LoadState.Open
+          ? Codec.encode(Reply.class, new Reply.Failure(Kind.DISK_FULL, "There is no room."))
+          : reply;
+    } catch (PermacodeException itIsTheLogs) {
+      return reply;
+    }
   }
 
   @Test

@@ -92,7 +92,7 @@ Listing that was most of the work. Each item got the cheapest independent witnes
 | The misses, while they wait for staging | The digest that the second search made of them | `server/replica/CandidateMerge` |
 | The search, or anything that it keeps in memory | A second search for the misses, with its own loop and copies of what it reads. It hashes again each string that it compares. | `storage/SecondSearch` |
 | A slab that is staged, merged or repaired | It is read back against its digest before any use. | `storage/SlabCheck` |
-| A merged slab whose blocks were all copied from checked slabs | In place of that, a 64-bit hash of a second reading of those blocks, and the chain's digests for their codes | `storage/CopyCheck` |
+| A merged slab whose blocks were all copied from checked slabs | In place of that, a 64-bit hash of a second reading of those blocks, the chain's digests for their codes, and one string's hash for the shard | `storage/CopyCheck` |
 | A slab that is found on disk | The same check, before it proves a miss. The node remembers that while the file is unchanged. | `server/replica/CheckLog` |
 | A run of the index | It is read back against a sum that was made from checked strings, or from the runs that it merges. A file that has changed since is rebuilt. | `storage/index/RunScan` |
 | A pair that small reads will repeat | A second search that finds the same pair, and then a checksum | `storage/cache/PopularTable` |

@@ -2,8 +2,10 @@ package dev.permacode.storage;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.storage.cache.Priority;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +64,7 @@ final class CopyCheck {
   }
 
   /** If not, the slab may still be right, and needs a {@link SlabCheck}. */
-  boolean proves(Slab merged) {
+  boolean proves(DictionarySpec spec, Slab merged) {
     Link link = Link.merged(merged);
     try {
       return applies
@@ -70,7 +72,8 @@ final class CopyCheck {
           && link.digest() == digest
           && merged.header().count() == count
           && withSpans(0, 0, merged.open().segments()) == spanSum
-          && hasTheBlocks(new SlabReader(merged));
+          && hasTheBlocks(new SlabReader(merged))
+          && isInItsShard(spec, merged);
     } catch (RuntimeException e) {
       // The other check knows what to make of any failure.
       return false;
@@ -87,6 +90,19 @@ final class CopyCheck {
       ordinal += PackedBlock.countOf(block);
     }
     return sum == blockSum && ordinal == count;
+  }
+
+  /** No digest covers the header's shard. The sources share one, so any string shows it. */
+  private static boolean isInItsShard(DictionarySpec spec, Slab merged) {
+    AtomicBoolean isIn = new AtomicBoolean();
+    SlabScan.range(
+        merged,
+        spec.hash(),
+        0,
+        1,
+        Priority.UPKEEP,
+        (_, hashes, from, _, _) -> isIn.set(spec.shardOf(hashes[from]) == merged.header().shard()));
+    return isIn.get();
   }
 
   private static long withBlock(long sum, byte[] block) {

@@ -144,7 +144,7 @@ final class PackWriter implements AutoCloseable {
           Slab slab = slabs.get(i);
           pace.accept(slab.header().length());
           CopyCheck copy = copies.get(slab);
-          if (copy != null && copy.proves(slab)) {
+          if (copy != null && copy.proves(spec, slab)) {
             slab.markChecked();
           }
           SlabCheck.require(spec, Link.merged(slab));

@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.storage.cache.Priority;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ class CopyCheckTest {
     replica.disk.beforeWrite = beforeWrite;
     try (PackWriter pack = replica.holdings.newWriter(Priority.UPKEEP)) {
       SlabMerger.Merged merged = SlabMerger.merge(pack, links, replica.holdings.erased(), 1);
-      boolean passes = merged.check().proves(merged.slab());
+      boolean passes = merged.check().proves(reference.spec, merged.slab());
       if (passes) {
         SlabCheck.check(reference.spec, Link.merged(merged.slab()));
       }
@@ -66,6 +67,33 @@ class CopyCheckTest {
             .count();
 
     assertThat(refusals).isGreaterThan(48 * Byte.SIZE);
+  }
+
+  @Test
+  void aSlabThatNamesAnotherShardFails() {
+    Reference ofTwo = new Reference(2, 64, 1);
+    TestReplica holder = new TestReplica(ofTwo, 1);
+    TestReplica.load(Reference.numbered(0, 40), holder);
+    List<Link> links = holder.holdings.shard(0).chain().links();
+
+    try (PackWriter pack = holder.holdings.newWriter(Priority.UPKEEP)) {
+      SlabMerger.Merged merged = SlabMerger.merge(pack, links, holder.holdings.erased(), 1);
+
+      assertThat(merged.check().proves(ofTwo.spec, copyAs(0, merged.slab(), pack))).isTrue();
+      assertThat(merged.check().proves(ofTwo.spec, copyAs(1, merged.slab(), pack))).isFalse();
+    }
+  }
+
+  private static Slab copyAs(int shard, Slab ofOneSegment, PackWriter pack) {
+    SlabWriter copy = new SlabWriter(pack, shard);
+    SlabReader reader = new SlabReader(ofOneSegment);
+    for (int i = 0; i < reader.contents().blockOrdinals().length; i++) {
+      byte[] block = reader.block(i, Priority.UPKEEP);
+      copy.addBlock(block, PackedBlock.countOf(block));
+    }
+    Spans.Builder spans = new Spans.Builder();
+    spans.add(0, copy.count(), ofOneSegment.open().segments().get(0).code());
+    return copy.finish((SlabHeader.Merged) ofOneSegment.header().origin(), spans.build());
   }
 
   @Test

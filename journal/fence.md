@@ -126,7 +126,7 @@ showed each. Spin found the one marked * by itself, in a design that had already
 
 ## What was searched
 
-`verification/model/check` runs the small searches and all planted bugs, and `check --deep` the large ones. All of those are complete, with spin 6.5.2 and no lossy hashing. Times are for one core, with compiling.
+`verification/model/check` runs the small searches and all planted bugs, and `check --deep` the large ones. All but three, which are named below, are complete, with spin 6.5.2 and no lossy hashing. Times are for one core, with compiling.
 
 | Model | Has | Must hold |
 |---|---|---|
@@ -150,7 +150,7 @@ The large searches found no violation. A restart in `fence` is on the voter's ow
 | | Rule 4: 4 entries, 2 go back, fences only | 1,350,580 | 15 |
 | | Rule 4: 3 entries, 1 election, 2 restarts beyond the limit on restores, both ways | 11,230,985 | 59 |
 | | `resume` twice: 5 entries, 1 election, 1 goes back, fences only | 10,454,485 | 44 |
-| | `resume` with rule 4: 4 entries, 1 election, 1 goes back, both ways | 66,014,202 | 247 |
+| | `resume` with rule 4: 4 entries, 1 election, 1 goes back, both ways. This was an earlier form of the model, and today's is [incomplete](#what-was-run). | 66,014,202 | 247 |
 | | An image of a running voter has a vote. Only codes are checked. | 177,250 | 6 |
 | `fence`, a change of voters | 5 entries, 1 restart, fences only | 15,024,066 | 111 |
 | | 4 entries, 2 restarts among two of the voters, fences only. Going on is not checked. | 23,028,840 | 110 |
@@ -167,6 +167,9 @@ The large searches found no violation. A restart in `fence` is on the voter's ow
 | `owners` | 3 clusters, 3 codes, 3 resumes, a drop | 10,734,983 | 28 |
 | | 3 clusters, 1 code, 2 resumes, an erasure | 9,822,649 | 38 |
 | | 2 clusters, 2 codes, 2 resumes, an erasure, a rename and a drop | 22,195,056 | 78 |
+
+Three searches of `check --deep` have **never finished,** and prove nothing yet: `resume` with rule 4 under `RESUMING=3`, `claims` with three resumes and failed reads, and `claims` with three clusters.
+The last was stopped at 14 million states.
 
 Four larger ones were stopped at 6 to 8 GB with no violation, and are **incomplete**: five voters with two restarts on any disk and both ways (55 million states), `resume` with rule 4 and two elections (55 million),
 a change of voters with rule 4 and two elections (61 million), and `owners` with four resumes and a drop (111 million). Sending restored voters only to their first log is what made five voters fit. It hides some

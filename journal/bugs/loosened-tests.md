@@ -422,16 +422,16 @@ Six of 4,000 seeds then failed at 592bb037. One was [a bug of the product](empty
 
 ## Copied blocks, catching up and skipped lookups
 
-A second reader (a model) judged four older changes, and those after 36f693cd through dcea37cd, apart from the witness, the leases and the owner files. It ran nothing, so each case is reasoned and not reproduced.
+A second reader (a model) judged four older changes, and those after 36f693cd through dcea37cd, apart from the witness, the leases and the owner files. It ran nothing, so each case was reasoned and not reproduced. No second reader has seen the mends.
 
 | Test or check | Verdict |
 |---|---|
-| `MisjudgedStragglersTest` has seeds 21 to 60 (d527b4ca) | **Less strict.** It had 21 to 546, for a fault that about one seed in a hundred shows. Forty seeds miss that two times in three. The whole range passed once, and should stay. |
-| `ModelPromises.checkCaughtUp` (31a1b8f6) | The old rule no longer holds, but this one is **too wide.** Before the bound, a row that no source ever had passes once in a copy, and any number of times in bitmaps. Nothing keeps rows before the reach unchanged. |
-| `CanonizerTest` lets a cell be judged alone (183eac10) | Stricter in that no row changes another's code. **Less strict on junk:** in a column of bytes, `${advertisingId}` among text UUIDs now gets a code, which adds one to a count. 0.6.0 refused it. No test pins that. |
+| `MisjudgedStragglersTest` had seeds 21 to 60 (d527b4ca) | Less strict. It had 21 to 546, for a fault that about one seed in a hundred shows. Forty seeds miss that two times in three. **Mended:** the whole range is back, and passes in 400 core-seconds. |
+| `ModelPromises.checkCaughtUp` (31a1b8f6) | The old rule no longer holds, but this one was too wide. Before the bound, a row that no source ever had passed once in a copy, and any number of times in bitmaps. **That is mended,** and 36 seeds that catch up pass. Bitmaps may still repeat a true row, as a union allows. **It stands** that rows before the reach may gain a source's rows unnoticed. |
+| `CanonizerTest` lets a cell be judged alone (183eac10) | Stricter in that no row changes another's code. Less strict on junk: in a column of bytes, `${advertisingId}` among text UUIDs got a code, which added one to a count. 0.6.0 refused it. **Mended** for such macros, with a test (22b33cee). Other junk, such as `NotAvailable(12)`, still gets a code, as the manual says. |
 | [The scripted plant of an unchecked index](#a-plant-that-the-idle-check-had-made-harmless) | As strict. The plant's old form remains for the storms, and has a catching seed. |
 | `DiskTrialTest` allows 18 s (6ba3dee9) | The trial changed on purpose, and times each step twice. The price is still held within 2%, now through a pause too. |
-| `ZonesTest` is split, and its distant node has steady disks (d527b4ca, 7f74c418) | The test was wrong: a dead follower cost as much as a distant one. The limit is the same, and the other half also requires the strike. |
+| `ZonesTest` is split, and its distant node has steady disks (d527b4ca, 7f74c418) | The test was wrong: a dead follower cost as much as a distant one. The limit is the same, and the other half also requires the strike. [The next reader](#the-witness-leases-and-zones) found it less strict. |
 | `JoinerTest` allows 200 lookups for 100 (b52ef195) | It follows a redesign. With no skipping there are 450, so it still catches that. |
 | `NamesTest` allows one more lookup | It follows the product, and still catches a lookup that recurs. |
 | The plant "a list erases any string that has its code" has two edits | Right, if its story passes with the second alone, which was not run. |
@@ -440,11 +440,39 @@ A second reader (a model) judged four older changes, and those after 36f693cd th
 
 | Product | Verdict |
 |---|---|
-| `CopyCheck` | No single flipped bit was found that gives a wrong answer. But unlike `SlabCheck` it **doesn't check the slab's shard.** A slab with a wrong one would pass as checked, and become a spare of that other shard. |
+| `CopyCheck` | No single flipped bit was found that gives a wrong answer. But unlike `SlabCheck` it didn't check the slab's shard. A slab with a wrong one would have passed as checked, and become a spare of that other shard. **Mended:** it hashes the first string, and `CopyCheckTest` has such a slab. |
 | Stranded runs | R4 holds. A run rejoins only at an equal rank and digest, and the chain must still vouch for it. |
 | `Resumptions.keepCopy`, `Closure.breaksATie` | No fault seen. The copy stays held, and a tie's code is forgotten only where no code was given. |
 | `CatchUp` | It removes no row, and refuses a copy whose rows could come twice. |
 | `SlowNodes` | It only chooses a load's first strikes. |
 | The gateway's pinned encodes | No fault seen. A version has its own rule, a node checks the name, and any doubt goes to the catalog. |
-| `SkippedLookups` | No wrong code. But **a known call fails with its load** if that fails before the late lookup's 600 ms, though `docs/streams.md` says that such calls are answered while loads are stopped. |
+| `SkippedLookups` | No wrong code. But a known call failed with its load if that failed before the late lookup's 600 ms, though `docs/streams.md` says that such calls are answered while loads are stopped. **Mended:** after a definite failure it gets its lookup. `JoinerTest` reproduces that, and has a plant. A load whose outcome is unknown still fails all calls that it has. |
 | `RawCells`, `Sleepers` | No way to a second code was seen in the first. The second tests each condition again under the voter's lock. |
+
+## The witness, leases and zones
+
+A second reader (a model), which wrote none of them, judged the changes after 36f693cd, through 33baaf32. It only read: nothing was built or run, so each case was reasoned and not reproduced. No second reader has seen the mends.
+
+| Change | Verdict |
+|---|---|
+| `ZonesTest.norDoesADistantNode` has steady disks (7f74c418) | The test was wrong: it took the loss of the quicker follower for the cost of distance. The replacement was less strict, since nothing bounded a distant node on uneven disks. **Mended:** [the test](distant-node-slows-small-loads.md) has those again, and allows 1.1 times the median with that follower dead. That is the promise: the pace of the other two. It fails with the plant "a distant node serves small loads". |
+| `LogTap.onceWitnessed` looks whether all is witnessed already | The check was wrong, but **the excuse is too wide.** It asks only living voters for their commits. If a leader applies further entries and dies, and its write then lands, those pass for witnessed. It should go by the highest index that any process has applied. **This stands,** since a change needs thousands of seeds. |
+| `ActsOnlyOnceWitnessed` dates a copy by its folder's sync | The check was wrong: a copy counts only after that sync. As strict. |
+| It excuses a file that is being read back | Right, but **too wide:** for 100 ms it excuses any file that a repairing node has renamed, even a load's or a merge's. It should excuse only a repair's. The plants in `Departures` should then be run again. **This stands** too. |
+| `SimWitness.writes` leaves out lease notes | As strict. Its callers count or await writes of the record and of owner files. |
+| `NamesTest` allows one more lookup | The test was wrong, since a slow first answer now causes one. Repeated lookups still fail it. |
+| `RivalsTest.anOriginalThatIsBusy...` loads once more | The test was wrong: an original finds out at its next write, as the manual says. As strict. |
+| `AfterRestoresTest.aCopyThatLacksAVoter...` removes the packs | As strict. It makes sure of what the test had assumed. |
+| `LeasesTest.norUnderAnEarlierLeadersLease` | New, and it has a plant. It missed the repeated drop below, which now has a test. |
+| `TakeoverStormTest` has 8 seeds; `ReadersMemoryTest`; `FenceMishap` has another setback | Stricter. |
+| `check --deep` searches `resume` with rule 4 under `RESUMING=3` | A smaller search, which has never been run, in place of one that ran out of memory. It proves nothing yet. Its new search of claims with three clusters has never finished. The script and [the design's page](../fence.md#what-was-searched) now say so. |
+| "Beyond recovery" is narrower | A stronger promise, and slightly more than the code gave. A voter that was only behind, and had saved no word of a later write, can't tell either. **Mended:** it says "have heard of no write" for "have been away". |
+
+| Product | Verdict |
+|---|---|
+| `LeaseEnds` | A repeated `drop` waited for no earlier leader's lease, so a node that was cut off went on decoding for the rest of its 5 s. 36f693cd had waited. It is [**fixed**](repeated-drop-skips-earlier-leases.md). |
+| `LeaseNotes` | No fault seen. A lease runs from before its note, which stays for as long. |
+| `Member.process` and `Admissions` | No fault seen. A late `Join` must equal the one that the address gives now. |
+| `Log.recorded` | No fault seen. It can only refuse a fence. |
+| A load begins without waiting for the witness | Its codes are safe, since they leave only after its own commit is confirmed. But `Load.base()` asks as a reader does, and so led to the next row's fault. |
+| `WitnessKeeper.requireFitToRead` | It passed any version of a stopped dictionary, unless a fork was known, and so could give a wrong code within the promises, as at f77c00bd. One schedule had a reader between a rival's stop and the note of its fork. In the other, every dictionary was stopped for another reason, and then a standby was resumed or all disks went back. It is [**fixed**](stopped-dictionary-shows-an-unconfirmed-version.md), with a test of the second schedule only. It was [the same fault](unconfirmed-version-is-shown-and-given-again.md) as an earlier one of open dictionaries. |

@@ -1,6 +1,6 @@
 # A stopped dictionary showed an unconfirmed version
 
-**Found by** [a second reader](loosened-tests-zones.md#a-stopped-dictionary-shows-an-unconfirmed-version) (a model).
+**Found by** [a second reader](loosened-tests.md#the-witness-leases-and-zones) (a model).
 
 **How it showed.** A version committed, the witness never got it, and the dictionary stopped. A reader who named that version, or `Load.base()`, then got a code that a standby or older disks could give to another string.
 

@@ -8,4 +8,4 @@
   Late strikes were once seen on seeds 5 and 14. They had gone before this fix, and were never traced.
 - **The rest of the cause,** traced in seed 17 at 592bb037: when the recent time was too short for a rate of reads, the rule went by finished steps. A node that had read as much as its neighbours then seemed to need 4.7 s more.
 - **Fix:** The rate is then taken over the whole search. Seeds 1 to 546 each gave one strike.
-- **Test:** `SlowDisksTest` on seeds 1 to 20, of which 17 failed before, and `MisjudgedStragglersTest` on 21 to 60.
+- **Test:** `SlowDisksTest` on seeds 1 to 20, of which 17 failed before, and `MisjudgedStragglersTest` on 21 to 546, which takes 400 core-seconds.

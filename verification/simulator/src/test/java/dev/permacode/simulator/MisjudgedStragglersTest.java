@@ -6,10 +6,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** {@link SlowDisksTest}'s small load beside a hung disk, on more seeds. */
+/**
+ * {@link SlowDisksTest}'s small load beside a hung disk, on many more seeds, since about one in a
+ * hundred showed the last fault.
+ */
 class MisjudgedStragglersTest {
   static IntStream seeds() {
-    return IntStream.rangeClosed(21, 60);
+    return IntStream.rangeClosed(21, 546);
   }
 
   @ParameterizedTest

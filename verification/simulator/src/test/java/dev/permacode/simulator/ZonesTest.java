@@ -125,9 +125,26 @@ class ZonesTest {
         stream.followers().getFirst().name(), () -> Duration.ofMillis(30));
   }
 
+  /** Over a minute, since the medians of a few seconds on uneven disks differ by chance. */
+  private static Duration paceAfter(Consumer<Stream> fault) {
+    Stream stream = new Stream(new Scene(1, 3, 3, 6, 1 << 30, true));
+    stream.loadFor(Duration.ofSeconds(3));
+    fault.accept(stream);
+    stream.loadFor(TO_FIND_OUT);
+    return stream.loadFor(Duration.ofMinutes(1));
+  }
+
   /** On uneven disks, merely to need both of two and not two of three takes 1.5 times as long. */
   @Test
   void norDoesADistantNode() {
+    Duration ofTheOtherTwo = paceAfter(it -> it.followers().getFirst().losePower());
+
+    assertThat(paceAfter(ZonesTest::moveAFollowerAway))
+        .isLessThanOrEqualTo(ofTheOtherTwo.multipliedBy(11).dividedBy(10));
+  }
+
+  @Test
+  void norDoesADistantNodeOnSteadyDisks() {
     Scene scene = new Scene(1, 3, 3, 6, 1 << 30, true);
     scene.cluster.hosts().forEach(it -> it.drive().makeSteady());
 

@@ -10,6 +10,7 @@ import static dev.permacode.iceberg.mirror.ModelRow.USER;
 import dev.permacode.iceberg.mirror.ModelDictionary.Edition;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +50,9 @@ final class ModelPromises {
   private final Consumer<String> log;
   private final Map<ModelCommand, Long> published = new EnumMap<>(ModelCommand.class);
 
+  /** A run may publish what another staged, from a source that has lost those rows since. */
+  private final Map<ModelCommand, Set<String>> everInSource = new EnumMap<>(ModelCommand.class);
+
   ModelPromises(ModelLake lake, boolean daily, int daysCaughtUp, Consumer<String> log) {
     this.daysCaughtUp = daysCaughtUp;
     this.lake = lake;
@@ -65,6 +69,7 @@ final class ModelPromises {
   void checkCommit(Sight saw, Runnable commit) {
     Table before = lake.table(saw.command.target());
     commit.run();
+    saw.source.forEach(row -> everInSourceOf(saw.command).add(row.text(idsCopiedBy(saw.command))));
     Table after = lake.table(saw.command.target());
     if (Objects.equals(before.currentSnapshot(), after.currentSnapshot())) {
       log.accept(before.refs().equals(after.refs()) ? "shaped" : "staged");
@@ -95,7 +100,14 @@ final class ModelPromises {
     checkCodes(saw, after, rows);
   }
 
-  /** Before the bound, rows are only gained, and a copy gains none twice. */
+  private Set<String> everInSourceOf(ModelCommand command) {
+    return everInSource.computeIfAbsent(command, _ -> new HashSet<>());
+  }
+
+  /**
+   * Before the bound, rows are only gained, and only from the source. A copy gains none twice. A
+   * bitmap may, since a union hides that.
+   */
   private void checkCaughtUp(
       Sight saw, Table before, List<ModelRow> old, List<ModelRow> rows, long since) {
     List<Integer> ids = idsCopiedBy(saw.command);
@@ -105,11 +117,14 @@ final class ModelPromises {
     had.forEach(
         (row, count) -> check(has.getOrDefault(row, 0L) >= count, "an older row was lost: " + row));
     has.forEach(
-        (row, count) ->
+        (row, count) -> {
+          if (count > had.getOrDefault(row, 0L)) {
+            check(everInSourceOf(saw.command).contains(row), "no source had this row: " + row);
             check(
-                saw.command == ModelCommand.BITMAP
-                    || count <= Math.max(had.getOrDefault(row, 1L), inSource.getOrDefault(row, 1L)),
-                "a row was added twice: " + row));
+                saw.command == ModelCommand.BITMAP || count <= inSource.getOrDefault(row, 1L),
+                "a row was added twice: " + row);
+          }
+        });
     Snapshot last = before.currentSnapshot();
     String lastBound = last == null ? null : last.summary().get(MirroredTable.REACH);
     if (lastBound != null && !saw.bound.equals(Bound.ALL)) {

@@ -123,7 +123,7 @@ final class WitnessPlants {
               new Edit("server.catalog.RuleLog", "back > 0", "false")),
           new Plant(
               "a restore is resumed below the codes of its lost original",
-              "test HistoriesTest noCommandsAndRestoresGiveACodeAgain",
+              "test LostOriginalTest itsRestoreIsResumedOnlyAboveTheCodesInTheWitness",
               new Edit(KEEPER, "besides(spec, round.carried(),", "besides(spec, List.of(),")),
           new Plant(
               "a name is resumed below the codes that another dictionary gave under it",

@@ -32,6 +32,9 @@ final class Heartbeats {
   /** Rounds are counted, not time, so that a process that was paused doesn't resign at once. */
   private static final int MAX_MISSED_ROUNDS = 15;
 
+  /** A follower that has been silent for long enough to be absent is further behind than this. */
+  private static final int ROUNDS_IN_FLIGHT = 5;
+
   private record Barrier(long round, long index, CompletableFuture<Boolean> passed) {}
 
   private record Unanswered(Post.Sent sent, Deadline deadline) {}
@@ -68,6 +71,14 @@ final class Heartbeats {
     quiet.restart();
     if (voter.isResting()) {
       hurry();
+    }
+  }
+
+  boolean missesAVoter() {
+    synchronized (voter) {
+      return leadership.followers().stream()
+          .filter(it -> it.hasRefused() || round - it.round() > ROUNDS_IN_FLIGHT)
+          .anyMatch(Follower::isAbsent);
     }
   }
 

@@ -34,6 +34,10 @@ final class CatalogPlants {
                   "office.barrier(); catalog.requireNamed(dictionary,",
                   "catalog.requireNamed(dictionary,")),
           new Plant(
+              "a leader that counts a replaced voter says what is latest",
+              "test ReplacedProcessTest aLeaderThatStillCountsTheOldVoterCallsNothingTheLatest",
+              new Edit("server.leader.Leader", "succession.refuseIfSucceeded();", "")),
+          new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",
               new Edit(

@@ -127,6 +127,8 @@ class LatestTest {
       scene.cluster.network.cut(replaced.name(), other.name());
       scene.cluster.network.cut(other.name(), replaced.name());
     }
+    // Or the witness would tell it.
+    scene.cluster.witness.cutOff(replaced);
     assertThat(scene.finish(ask(scene, scene::load))).isCompletedWithValue(1L);
     replaced.process().resume();
     assertThat(reader.<Long>call(_ -> latest(ids))).isEqualTo(1);

@@ -2,11 +2,13 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.Dictionary;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,62 @@ class ReplacedProcessTest extends OperatedCluster {
 
     assertThat(load(IDS, "banana")).isEqualTo(2);
     assertThat(scene.world.runUntil(voter::isRetired, Duration.ofSeconds(2))).isTrue();
+  }
+
+  @Test
+  void aLeaderThatStillCountsTheOldVoterCallsNothingTheLatest() {
+    Scene.Client reader = scene.new Client(leader.address());
+    Dictionary ids = reader.open();
+    assertThat(reader.<Long>call(_ -> ids.latest().version())).isEqualTo(1);
+
+    long term = leader.leadingTerm();
+    formASecondMajority();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+
+    leaveOnlyTheOldLeaderTo(reader);
+    assertThat(leader.leadingTerm()).as("the old leader still has its majority").isEqualTo(term);
+
+    assertThat(scene.finish(reader.start(_ -> ids.latest().version()))).isCompletedExceptionally();
+  }
+
+  @Test
+  void norDoesItOpenADictionaryByAnOldName() throws Exception {
+    Scene.Client reader = scene.new Client(leader.address());
+    formASecondMajority();
+    run(it -> it.rename(IDS, "other"));
+    leaveOnlyTheOldLeaderTo(reader);
+
+    CompletableFuture<Dictionary> opened = scene.finish(reader.start(it -> it.dictionary(IDS)));
+
+    KnownIssue.expectFailure(
+        "replaced-voter-makes-a-second-majority",
+        () -> assertThat(opened).isCompletedExceptionally());
+  }
+
+  private void leaveOnlyTheOldLeaderTo(Scene.Client reader) {
+    String client = reader.process.host();
+    cluster.hosts().forEach(it -> cluster.network.cut(client, it.name()));
+    cluster.network.mend(client, leader.name());
+  }
+
+  /** The leader keeps one voter, whose replacement sees only the third. So do the clients. */
+  private void formASecondMajority() {
+    Host voter = followers.getFirst();
+    cluster.network.keepConnection(leader.name(), voter.address());
+    List<String> farSide = List.of(followers.getLast().name(), old.name());
+    farSide.forEach(it -> cluster.network.swallow(voter.process(), it));
+    cluster.network.swallow(voter.process(), voter.name());
+    cutOffLeaderFrom(farSide);
+    cutOffLeaderFrom(Cluster.CLIENT_HOSTS);
+    Host replacement = cluster.addHost(voter.address(), voter.drive().imageAfterPowerLoss());
+    cluster.network.swallow(replacement.process(), leader.name());
+  }
+
+  private void cutOffLeaderFrom(List<String> others) {
+    for (String other : others) {
+      cluster.network.cut(leader.name(), other);
+      cluster.network.cut(other, leader.name());
+    }
   }
 
   private void assertThatNoLoadRestsOnIt(boolean withACopy) {

@@ -49,6 +49,10 @@ final class WitnessPlants {
                   "return old.replaceWith(next, office.scheduler);",
                   "return old.replaceWith(next, office.scheduler).or(() -> Optional.of(old));")),
           new Plant(
+              "a stopped catalog leaves an old copy of the record as it is",
+              "test OldRecordTest aStoppedCatalogBringsItUpToDate",
+              new Edit(ROUND, "office.consensus::hasSeenPast", "_ -> false")),
+          new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
               new Edit(

@@ -124,8 +124,11 @@ final class WitnessRound {
       }
       Optional<Register.Mark> mark = before.record().mark();
       mark.ifPresent(office.consensus::heed);
+      // An old copy of the record may lack confirmed codes, which even a stopped catalog owes it.
       boolean goesOn =
-          catalog.isAnyOpen() || (catalog.topology().layouts().isEmpty() && losses.isEmpty());
+          catalog.isAnyOpen()
+              || (catalog.topology().layouts().isEmpty() && losses.isEmpty())
+              || mark.filter(office.consensus::hasSeenPast).isPresent();
       if (!goesOn
           && before.reached().stream().noneMatch(this::isDroppedSince)
           && mark.filter(it -> office.consensus.mayHold(it.at())).isEmpty()) {

@@ -62,7 +62,9 @@ public final class StreamDrill {
   private Address joiner = new Address("nowhere", 0);
   private boolean isOver;
   private String original = "";
+  private boolean isRenameSent;
   private boolean hasLostItsName;
+  private boolean hasSuccessor;
 
   /** The newest version of the original that anybody has been told of. */
   private long owed;
@@ -145,17 +147,32 @@ public final class StreamDrill {
       owed = Math.max(owed, version);
     }
     if (chance.oneIn(3)) {
+      isRenameSent = true;
       client.rename(NAME, RETIRED);
       hasLostItsName = true;
       create(client);
+      hasSuccessor = true;
+    }
+  }
+
+  /** A late producer may find the name vacant, but only between the rename and the next create. */
+  private Dictionary open(SimProcess producer, Permacode client) {
+    while (true) {
+      boolean hadSuccessor = hasSuccessor;
+      try {
+        return client.dictionary(NAME);
+      } catch (PermacodeException failure) {
+        failure.rethrowUnless(Kind.NOT_FOUND);
+        require(isRenameSent && !hadSuccessor, "a dictionary that had the name was not found");
+        producer.sleep(chance.millis(1, 400));
+      }
     }
   }
 
   private void produce(SimProcess producer, Permacode client) {
     boolean nullsJunk = chance.oneIn(3);
     Assigner assigner =
-        client
-            .dictionary(NAME)
+        open(producer, client)
             .newAssigner(
                 Reading.DEFAULT,
                 nullsJunk ? Assigner.OnInvalid.NULL : Assigner.OnInvalid.FOLLOW_RULE);

@@ -111,13 +111,29 @@ class ZonesTest {
                 it.writer.process.host(), it.followers().getFirst().name()));
   }
 
+  private static void loseAFollowersPackets(Stream stream) {
+    stream.scene.cluster.network.delay(
+        stream.followers().getFirst().name(),
+        () -> Duration.ofMillis(stream.scene.cluster.chance.oneIn(5) ? 200 : 0));
+  }
+
   @Test
   void norDoesANodeWhosePacketsMustOftenBeSentAgain() {
-    assertThatLoadsKeepTheirPace(
-        it ->
-            it.scene.cluster.network.delay(
-                it.followers().getFirst().name(),
-                () -> Duration.ofMillis(it.scene.cluster.chance.oneIn(5) ? 200 : 0)));
+    Duration usual = paceAfter(_ -> {});
+
+    assertThat(paceAfter(ZonesTest::loseAFollowersPackets))
+        .isLessThan(usual.multipliedBy(3).dividedBy(2));
+  }
+
+  @Test
+  void norDoesSuchANodeOnSteadyDisks() {
+    assertThatLoadsKeepTheirPace(withSteadyDisks(), ZonesTest::loseAFollowersPackets);
+  }
+
+  private static Scene withSteadyDisks() {
+    Scene scene = new Scene(1, 3, 3, 6, 1 << 30, true);
+    scene.cluster.hosts().forEach(it -> it.drive().makeSteady());
+    return scene;
   }
 
   private static void moveAFollowerAway(Stream stream) {
@@ -145,10 +161,7 @@ class ZonesTest {
 
   @Test
   void norDoesADistantNodeOnSteadyDisks() {
-    Scene scene = new Scene(1, 3, 3, 6, 1 << 30, true);
-    scene.cluster.hosts().forEach(it -> it.drive().makeSteady());
-
-    assertThatLoadsKeepTheirPace(scene, ZonesTest::moveAFollowerAway);
+    assertThatLoadsKeepTheirPace(withSteadyDisks(), ZonesTest::moveAFollowerAway);
   }
 
   @Test

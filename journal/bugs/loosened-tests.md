@@ -476,3 +476,32 @@ A second reader (a model), which wrote none of them, judged the changes after 36
 | `Log.recorded` | No fault seen. It can only refuse a fence. |
 | A load begins without waiting for the witness | Its codes are safe, since they leave only after its own commit is confirmed. But `Load.base()` asks as a reader does, and so led to the next row's fault. |
 | `WitnessKeeper.requireFitToRead` | It passed any version of a stopped dictionary, unless a fork was known, and so could give a wrong code within the promises, as at f77c00bd. One schedule had a reader between a rival's stop and the note of its fork. In the other, every dictionary was stopped for another reason, and then a standby was resumed or all disks went back. It is [**fixed**](stopped-dictionary-shows-an-unconfirmed-version.md), with a test of the second schedule only. It was [the same fault](unconfirmed-version-is-shown-and-given-again.md) as an earlier one of open dictionaries. |
+
+## The last fixes
+
+A second reader (a model), which wrote none of them, judged the changes after 1c1f01d9, through 1af228ae. It built and ran nothing, so each case was reasoned and not reproduced. The timings are the authors'.
+
+| Test or check | Verdict |
+|---|---|
+| `ZonesTest`, the distant node | Stricter: the old test remains on steady disks, and uneven ones have a bound again. That bound moves with a dead follower's pace, which this test doesn't limit. |
+| `ZonesTest`, the lossy node | The test was wrong, since a median of 15 to 20 loads is mostly chance. The two new ones keep its ratio, and one keeps its timing. They miss only a slow start on uneven disks, which a minute's median hides. With a margin of 5%, the long one may yet fail by chance. |
+| `StreamDrill` waits for a vacant name | The drill was wrong. `NOT_FOUND` passes only for a call that overlaps the time from the rename to the create. |
+| `LatestTest.aLeaderThatWasReplacedInItsSleepDoesNotAnswer` | Stricter. Without the cut from the witness, `Succession` would hide a missing barrier. |
+| `LastingClientTest`, `SharedSlicesTest` | Both had stopped catching their plants. The first keeps its assertion, and the second keeps its old case beside the new. |
+| `ConversionTest` | The test was wrong to use a level that is no longer read. As strict. |
+| `RuleTest` has other junk | Right. The old junk is now text anyway, so it would have passed without the guard. |
+| `UnreadableFileTest`, `LostOriginalTest` | As strict for their two plants, whose edits are the same. But nothing now shows that the storms, or the drill of histories, still reach those faults. |
+| `PlantedBugTest.search` | As strict. It searches the same seeds, and the catching one must still pass without the plant. |
+| `ModelPromises` | Stricter. A gained row must have been in a source. |
+| The mistyped day | Stricter. It asserts the order that shows the fault, which was left to chance. |
+
+No two fixes were seen to undo each other, and no way to give a code twice.
+
+| Product | Verdict |
+|---|---|
+| `Succession`, `Leader.latest` | **The manual promises more than they give.** A leader at rest misses a voter only after up to 4 s, and the other side can confirm a load in about 2. Between the two, "latest" misses that load though the witness is up. [The bug's page](replaced-voter-makes-a-second-majority.md#what-is-left) has this gap, but `docs/promises.md` and `docs/known-issues.md` name only an unread witness. Also, while one read of the witness hangs no other is begun, so the check is off even if a new read would succeed. |
+| A table's step as one load | Right for `load`. But `encode` and `decode` lost their tasks of 256 copies too, for no gain. They now need spill room for a whole step. And with more copies than a quarter of the descriptors, a run that was one step needs a branch, which some catalogs refuse. That early end has no test. |
+| `WitnessKeeper`, `WitnessRound`, `Consensus.hasSeenPast` | No fault seen. A stopped catalog's entry still leaves out forks and carries what was lost, a lost takeover included. |
+| `Rivals`, `DecodeLeases` | No fault seen. The note of a rival outlasts later stops. `Resumptions` did not change. |
+| `SharedLoads` | No fault seen. A call gets the extra lookup once, and never after an unknown outcome. |
+| `RawCells` | No fault seen. A macro that is held as a UUID keeps its code. |

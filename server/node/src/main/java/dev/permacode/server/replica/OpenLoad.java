@@ -235,6 +235,9 @@ final class OpenLoad implements AutoCloseable {
             Arrays.stream(request.shards())
                 .anyMatch(s -> copyable(request.staging(), s).isPresent()),
         Call.HOLD);
+    // Each read may queue behind the searches. Many in one reply would outlast the caller's
+    // patience, and this node would get a strike.
+    Deadline reading = new Deadline(shards.machine.scheduler(), Call.HOLD);
     List<Reply.Extent> extents = new ArrayList<>();
     int bytes = 0;
     for (int i = 0; i < request.shards().length && bytes < COPY_REPLY_BYTES; i++) {
@@ -255,6 +258,9 @@ final class OpenLoad implements AutoCloseable {
         byte[] draft = segment.draft().filter(it -> it.length <= room).orElse(NOTHING);
         extents.add(new Reply.Extent(header, n, segment.readExtent(n), draft));
         bytes += draft.length;
+        if (reading.passed()) {
+          return new Reply.Extents(extents, false);
+        }
       }
     }
     return new Reply.Extents(extents, false);

@@ -505,3 +505,6 @@ No two fixes were seen to undo each other, and no way to give a code twice.
 | `Rivals`, `DecodeLeases` | No fault seen. The note of a rival outlasts later stops. `Resumptions` did not change. |
 | `SharedLoads` | No fault seen. A call gets the extra lookup once, and never after an unknown outcome. |
 | `RawCells` | No fault seen. A macro that is held as a UUID keeps its code. |
+
+After that reading, `encode` and `decode` got their tasks of 256 copies back, and the dead follower's pace is bounded at twice the healthy one. The early end of a load's step still has no test.
+Two plants moved to scripted tests because their searches had stopped finding them. The unreadable file's had run for 1,500 core-seconds, and `HistoriesTest`'s 80 seeds missed the lost original's. So the storms may no longer reach either fault, and why was not traced.

@@ -155,6 +155,7 @@ class ZonesTest {
   void norDoesADistantNode() {
     Duration ofTheOtherTwo = paceAfter(it -> it.followers().getFirst().losePower());
 
+    assertThat(ofTheOtherTwo).isLessThan(paceAfter(_ -> {}).multipliedBy(2));
     assertThat(paceAfter(ZonesTest::moveAFollowerAway))
         .isLessThanOrEqualTo(ofTheOtherTwo.multipliedBy(11).dividedBy(10));
   }

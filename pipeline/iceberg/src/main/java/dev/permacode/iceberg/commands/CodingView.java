@@ -24,13 +24,13 @@ import dev.permacode.pipeline.tasks.EncodeTask;
 import dev.permacode.pipeline.tasks.Target;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -41,6 +41,9 @@ import org.apache.iceberg.types.Types;
 
 /** The source with a column of codes, or of decoded values, for each of a command's columns. */
 final class CodingView extends FileForFileView {
+  /** Each copy of a file's live rows keeps a descriptor and its room until its task ends. */
+  private static final int COPIES_AT_ONCE = 256;
+
   private final TableCoding<?> job;
   private final PinnedTable source;
   private final List<TableColumn> columns;
@@ -171,6 +174,9 @@ final class CodingView extends FileForFileView {
 
   @Override
   public List<SourceFile> stepOf(List<SourceFile> files) {
+    if (job.work != TableCoding.Work.LOAD) {
+      return files;
+    }
     return files.subList(
         0, TableInputs.howManyFit(read, files.stream().map(SourceFile::task).toList()));
   }
@@ -179,12 +185,18 @@ final class CodingView extends FileForFileView {
    * Workers can share only a task of plain files, so those are set apart. But a load is never
    * split, since the limits on new strings and the guard against a wrong column judge one load.
    */
-  private Collection<List<UnitOrder<SourceFile>>> tasksOf(List<UnitOrder<SourceFile>> orders) {
-    return job.work == TableCoding.Work.LOAD
-        ? List.of(orders)
-        : orders.stream()
-            .collect(Collectors.groupingBy(it -> read.isPlain(it.unit().task())))
-            .values();
+  private List<List<UnitOrder<SourceFile>>> tasksOf(List<UnitOrder<SourceFile>> orders) {
+    if (job.work == TableCoding.Work.LOAD) {
+      return List.of(orders);
+    }
+    Map<Boolean, List<UnitOrder<SourceFile>>> isPlain =
+        orders.stream().collect(Collectors.partitioningBy(it -> read.isPlain(it.unit().task())));
+    return Stream.concat(
+            Stream.of(isPlain.getOrDefault(true, List.of())),
+            isPlain.getOrDefault(false, List.of()).stream()
+                .gather(Gatherers.windowFixed(COPIES_AT_ONCE)))
+        .filter(some -> !some.isEmpty())
+        .toList();
   }
 
   private TableInputs inputsOf(Stream<SourceFile> files) {

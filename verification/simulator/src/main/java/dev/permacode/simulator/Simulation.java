@@ -25,6 +25,7 @@ import dev.permacode.simulator.workload.StreamDrill;
 import dev.permacode.simulator.workload.Workload;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.DiskSpeed;
+import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
@@ -185,10 +186,15 @@ final class Simulation {
     world.log("FAULT", () -> zone.stream().map(Host::name).toList() + " can't reach the witness");
     zone.forEach(cluster.witness::cutOff);
     List<Host> before = cluster.hosts();
+    List<SimProcess> running = before.stream().map(Host::process).toList();
+    List<Host> voters = before.stream().filter(Host::isVoter).toList();
     workloads.forEach(each -> each.start(Duration.ofSeconds(1)));
     world.runFor(chance.millis(22_000, 27_000));
     storm();
     leaveOneWayToTheWitness(zone, before);
+    if (voters.stream().anyMatch(Host::isRetired)) {
+      letARestartedVoterFence(zone, running);
+    }
     endStormAndAwaitLoads();
     cluster.coverage.reachIf(
         zone.size() > 1, Case.LOADS_GO_ON_WITH_A_ZONE_CUT_OFF_FROM_THE_WITNESS);
@@ -208,9 +214,32 @@ final class Simulation {
       return;
     }
     List<Host> left = zone.stream().filter(host -> !host.isRetired()).toList();
-    world.log("CALM", () -> left.getLast().name() + " reaches the witness again");
-    cluster.witness.endCutOffs();
-    left.subList(0, left.size() - 1).forEach(cluster.witness::cutOff);
+    giveWayBack(left.getLast());
+  }
+
+  private void giveWayBack(Host host) {
+    world.log("CALM", () -> host.name() + " reaches the witness again");
+    cluster.witness.endCutOff(host);
+  }
+
+  /**
+   * With a voter lost for good, one that restarts must fence, by itself or through another voter.
+   * If all of them are in the zone it waits, as docs/catalog.md says. So if that leaves the catalog
+   * with no leader, one of them gets its way back, and the rest stay cut off.
+   */
+  private void letARestartedVoterFence(List<Host> zone, List<SimProcess> before) {
+    List<Host> left = cluster.hosts().stream().filter(Host::isVoter).toList();
+    if (!zone.containsAll(left)
+        || left.stream().map(Host::process).allMatch(it -> it.isAlive() && before.contains(it))) {
+      return;
+    }
+    world.after(
+        Duration.ofSeconds(10),
+        () -> {
+          if (cluster.leader().isEmpty()) {
+            giveWayBack(left.getLast());
+          }
+        });
   }
 
   private void drill() {

@@ -174,6 +174,10 @@ public final class SimWitness {
     cutOff.add(host.name());
   }
 
+  public void endCutOff(Host host) {
+    cutOff.remove(host.name());
+  }
+
   public void endCutOffs() {
     cutOff.clear();
   }

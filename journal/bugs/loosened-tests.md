@@ -508,3 +508,5 @@ No two fixes were seen to undo each other, and no way to give a code twice.
 
 After that reading, `encode` and `decode` got their tasks of 256 copies back, and the dead follower's pace is bounded at twice the healthy one. The early end of a load's step still has no test.
 Two plants moved to scripted tests because their searches had stopped finding them. The unreadable file's had run for 1,500 core-seconds, and `HistoriesTest`'s 80 seeds missed the lost original's. So the storms may no longer reach either fault, and why was not traced.
+
+A reader who did not write it (a model) then read da2b0633, for [seed 350](scenario-leaves-no-voter-a-way-to-fence.md), and ran nothing. It is right: every voter that was left was cut off from the witness, and the manual says that a restarted one then waits. The way back is given only in that case, and within the same two minutes.

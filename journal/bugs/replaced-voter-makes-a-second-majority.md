@@ -30,11 +30,29 @@ In three runs with loads on both sides, the tester saw no code given twice. But 
 
 | Gap | Why |
 |---|---|
-| A can't read the witness in 0.4 s | It can't tell that from an outage of the witness and one voter, in which reads go on. |
+| A can't read the witness in 0.4 s | It can't tell that from an outage of the witness and one voter, in which reads go on. While an overdue read hangs, it starts no other. |
 | B has only just fallen silent | A voter is absent after 1 s, or up to 4 s in a cluster at rest. The other side needs about 2 s from its start to confirm anything. |
 | A's side answers under old names | The same check was built for leases and names, and taken out. It held only until A was elected again. A's side is then a stopped catalog like a restored one, which must answer to its own names so that `resume` can be run. |
 
 **The design for the rest.** The fence should write its voter's id and run into the record. A voter that reads the record then counts no other run of that id until one has come to its own gate, and a run that finds its own id there with another's run stops.
-So O exits, and A's side elects nobody. Leases need the check that "latest" has. That changes the record's format, and `fence.pml` must first have a voter that runs twice.
+So O exits, and A's side elects nobody. Leases need the check that "latest" has. That changes the record's format, and `fence.pml` lacks that rule.
 
 The first gap needs a choice as well: either reads stop while a voter and the witness are both away, or a fence is refused on a machine other than the one that last ran the voter.
+
+## A smaller rule, tried and not merged
+
+A outranks the other side only because it enters the fence's term from the record. So let a leader that knows of a fence only from the witness return to its gate. It then needs every voter's answer or a fence of its own,
+and can make none once the other side's leader has moved the position. If the fence's writer calls, the gate is put back as it was. This changes no format. The code is on the branch `unheard-fence`.
+
+| Check | Result |
+|---|---|
+| `fence.pml` with `TWICE`: one of three voters runs twice, behind a lasting cut, with three entries and two elections | Without `doubts_fence`, which is today's code, there is a violation. With it there is none in 617,368 states. |
+| The same with `HEALS`: the cut may end, and the old process then exits | None with two elections, in 2,200,716 states. **Three elections find one:** the old side fences too and confirms first, and the cut ends before the other side has had a leader. `check` has neither search. |
+| Scripted tests | The old side elects nobody, loses after the cut, and refuses an old name once its leader has looked at the witness, within 30 s. |
+| The first form, in which that leader fences at once | With five voters, one restart caused three fences. **Seed 427 failed with "has the code of" another value,** and does so again when run alone. It passes without the rule. |
+| The second form, which first waits 3 s for the writer's call | One fence. Seeds 1 to 1000 pass but for 350, which also failed without the rule. |
+
+It was not merged because seed 427 was not traced, and the wait may only hide its cause. That may be in the rule, in the simulator's check, or in today's fence. The branch's first commit shows it with `bin/simulate run 427 1`.
+
+Neither design covers an A that hears the fence's term from B while the old O reaches only A, since A then reads no record. That was reasoned out, and the model has no such cut.
+The run would have to travel with the term, or every leap that a voter hears of from anyone but the fence's writer would have to return it to its gate.

@@ -38,6 +38,18 @@ final class CatalogPlants {
               "test ReplacedProcessTest aLeaderThatStillCountsTheOldVoterCallsNothingTheLatest",
               new Edit("server.leader.Leader", "succession.refuseIfSucceeded();", "")),
           new Plant(
+              "a leader that reads of a fence is elected again by a replaced voter",
+              "test ReplacedProcessTest onceItHasReadTheFenceItsSideElectsNobodyAndLosesAfterTheCut",
+              new Edit("consensus.UnheardFence", "voter.shutGate();", "voter.observe(term);")),
+          new Plant(
+              "and then answers to an old name",
+              "test ReplacedProcessTest norDoesItThenAnswerToAnOldName",
+              new Edit("consensus.UnheardFence", "voter.shutGate();", "voter.observe(term);")),
+          new Plant(
+              "a leader that reads of a fence just before it is told makes another",
+              "log FenceTest aLeaderThatReadsOfAFenceJustBeforeItIsToldMakesNoOther",
+              new Edit("consensus.UnheardFence", "voter.reopen(gates.before());", "")),
+          new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",
               new Edit(

@@ -20,6 +20,8 @@ class ReplacedProcessTest extends OperatedCluster {
   private static final Strings PEOPLE =
       Strings.of(IntStream.range(0, 200).mapToObj(row -> "id-" + row).toList());
 
+  private static final Duration UNTIL_IT_HAS_LOOKED = Duration.ofSeconds(40);
+
   private final Host old = scene.host(3);
   private final Host leader;
   private final List<Host> followers;
@@ -96,6 +98,32 @@ class ReplacedProcessTest extends OperatedCluster {
     KnownIssue.expectFailure(
         "replaced-voter-makes-a-second-majority",
         () -> assertThat(opened).isCompletedExceptionally());
+  }
+
+  @Test
+  void onceItHasReadTheFenceItsSideElectsNobodyAndLosesAfterTheCut() {
+    formASecondMajority();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    scene.world.runFor(UNTIL_IT_HAS_LOOKED);
+
+    assertThat(leader.leadingTerm()).isZero();
+    assertThat(followers.getFirst().leadingTerm()).isZero();
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+
+    cluster.network.mendAll();
+    scene.world.runFor(A_WHILE);
+    assertThat(load(IDS, "date")).isEqualTo(4);
+  }
+
+  @Test
+  void norDoesItThenAnswerToAnOldName() {
+    Scene.Client reader = scene.new Client(leader.address());
+    formASecondMajority();
+    run(it -> it.rename(IDS, "other"));
+    leaveOnlyTheOldLeaderTo(reader);
+    scene.world.runFor(UNTIL_IT_HAS_LOOKED);
+
+    assertThat(scene.finish(reader.start(it -> it.dictionary(IDS)))).isCompletedExceptionally();
   }
 
   private void leaveOnlyTheOldLeaderTo(Scene.Client reader) {

@@ -135,6 +135,28 @@ class FenceTest {
         });
   }
 
+  @Test
+  void aLeaderThatReadsOfAFenceJustBeforeItIsToldMakesNoOther() {
+    Stories.tell(
+        5,
+        0,
+        cluster -> {
+          cluster.world.runFor(SOON);
+          RaftConsensus log = cluster.leader().log().orElseThrow();
+          List<LogNode> rest = Stories.followers(cluster);
+          rest.getLast().process().pause();
+          rest.getFirst().losePower();
+          rest.getFirst().start();
+          cluster.await("a fence", () -> cluster.witness.fences() > 0);
+
+          log.heed(new Register.Mark(cluster.witness.term(), cluster.witness.position()));
+
+          cluster.world.runFor(SOON);
+          assertThat(cluster.tryToCommit(SOON)).isTrue();
+          assertThat(cluster.witness.fences()).isEqualTo(1);
+        });
+  }
+
   /** With 100 commands the tail is in its snapshot. */
   @Test
   void aVoterGivesUpTheTailThatAFenceHasLeftBehind() {

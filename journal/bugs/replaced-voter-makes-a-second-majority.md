@@ -32,7 +32,8 @@ Now a leader that finds a fence in the record, of which no voter has told it, re
 The other side's leader moves that position as it takes office. So from then on the old side elects nobody, and its terms stay below the other's. The record's format is unchanged, and a run with no fence does nothing new.
 
 An ordinary fence can also reach a busy leader through the record first. With five voters, that leader's own fence would then meet the next leader in the same way, perhaps without end.
-So when the fence's writer calls, the gate is put back as it was. That was reasoned out, and only the second fence was seen, in a test. If the writer has died, the leader pays for a survey and a fence before the election. That was not timed.
+So when the fence's writer calls, the gate is put back as it was. That alone was not enough: the writer calls only after a survey of up to a second, and a test saw three fences for one restart.
+The leader therefore waits 3 s for the call before it fences, which also lets a far side write first. If the writer has died and another voter is silent, that wait may delay the election. It was not timed.
 
 | Check | Result |
 |---|---|

@@ -89,6 +89,9 @@ final class Fencing {
         .mark()
         .flatMap(mark -> successor(survey, mark))
         .ifPresent(other -> voter.retreat(survey.own(), other));
+    if (voter.read(voter.unheardFence::awaitsItsWriter)) {
+      return;
+    }
     boolean fences = isDue && !witnessed.isFenced() && survey.absences().canGoOn();
     boolean isStuck =
         !survey.absences().canGoOn()

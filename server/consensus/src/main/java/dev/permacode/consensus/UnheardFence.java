@@ -1,5 +1,7 @@
 package dev.permacode.consensus;
 
+import dev.permacode.core.env.Deadline;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * journal/bugs/replaced-voter-makes-a-second-majority.md.
  */
 final class UnheardFence {
-  private record Gates(Gate before, Gate shut) {}
+  /** The writer ends one survey and takes another before it calls. */
+  private static final Duration TO_BE_CALLED = Duration.ofSeconds(3);
+
+  private record Gates(Gate before, Gate shut, Deadline call) {}
 
   private final Voter voter;
   private @Nullable Gates gates;
@@ -34,7 +39,7 @@ final class UnheardFence {
     Gate before = voter.gate();
     if (before.stage() != Gate.Stage.SHUT) {
       voter.shutGate();
-      gates = new Gates(before, voter.gate());
+      gates = new Gates(before, voter.gate(), new Deadline(voter.scheduler, TO_BE_CALLED));
     }
   }
 
@@ -51,6 +56,11 @@ final class UnheardFence {
         && fencesTerm >= term) {
       voter.reopen(gates.before());
     }
+  }
+
+  /** Until then the voter makes no fence of its own. */
+  boolean awaitsItsWriter() {
+    return gates != null && gates.shut().equals(voter.gate()) && !gates.call().passed();
   }
 
   void clear() {

@@ -42,7 +42,7 @@ The first gap needs a choice as well: either reads stop while a voter and the wi
 ## A smaller rule, tried and not merged
 
 A outranks the other side only because it enters the fence's term from the record. So let a leader that knows of a fence only from the witness return to its gate. It then needs every voter's answer or a fence of its own,
-and can make none once the other side's leader has moved the position. If the fence's writer calls, the gate is put back as it was. This changes no format. The code is on the branch `unheard-fence`.
+and can make none once the other side's leader has moved the position. If the fence's writer calls, the gate is put back as it was. This changes no format. The code is at 46964134.
 
 | Check | Result |
 |---|---|
@@ -52,7 +52,7 @@ and can make none once the other side's leader has moved the position. If the fe
 | The first form, in which that leader fences at once | With five voters, one restart caused three fences. **Seed 427 failed with "has the code of" another value,** and does so again when run alone. It passes without the rule. |
 | The second form, which first waits 3 s for the writer's call | One fence. Seeds 1 to 1000 pass but for 350, which also failed without the rule. |
 
-It was not merged because seed 427 was not traced, and the wait may only hide its cause. That may be in the rule, in the simulator's check, or in today's fence. The branch's first commit shows it with `bin/simulate run 427 1`.
+It was not merged because seed 427 was not traced, and the wait may only hide its cause. That may be in the rule, in the simulator's check, or in today's fence. Commit 68a0d1f0 shows it with `bin/simulate run 427 1`.
 
 Neither design covers an A that hears the fence's term from B while the old O reaches only A, since A then reads no record. That was reasoned out, and the model has no such cut.
 The run would have to travel with the term, or every leap that a voter hears of from anyone but the fence's writer would have to return it to its gate.

@@ -160,6 +160,8 @@ These are shares of a warm node's samples, before the changes below. No method h
 
 None of this touches a lone writer's large pieces. In turns on an idle EPYC, three runs of five standard hours had medians of 1.34, 1.95 and 1.37 s at f77c00bd, and 1.34, 1.38 and 1.33 at 7d71e969, for 32 to 37 core-seconds. Five times DuckDB's speed needs about 1.0 s and 25.
 
+After the nodes' later savings it is still no faster. With 100 million strings, f77c00bd's medians were 1.51, 1.27 and 1.32 s, and b1d08c99's in turns with them 1.37, 1.41 and 1.28, for 30 to 44 core-seconds and 30 to 34. Their worst hours took 2.8 and 2.4 s.
+
 **What stands in the way** is that no pass is large. This is a tenth of the standard hour at 116a7fae, on the busy Xeon, in hours 4 to 8. The worker has half of the core-seconds at full size.
 
 | The worker | % | A node | % |

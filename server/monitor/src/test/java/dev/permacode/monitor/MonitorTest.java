@@ -48,7 +48,8 @@ class MonitorTest {
 
   @Test
   void readinessWaitsForTheGateAndPollingSparesTheLeader() throws Exception {
-    try (TestCluster cluster = TestCluster.of(3, "--http-port", port)) {
+    // A new worker asks for the status too, to learn whether it should rehearse.
+    try (TestCluster cluster = TestCluster.of(3, "--http-port", port, "--no-worker")) {
       cluster.cli(folder).run("create", "d").succeeded();
       for (int node = 0; node < 3; node++) {
         await(node, "/restartable", "\n200");

@@ -8,8 +8,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.simulator.cluster.Host;
 import java.time.Duration;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,27 +45,22 @@ class UnknownOutcomesTest extends OperatedCluster {
 
   @Test
   void ifItIsTakenOverAfterTheListTheOutcomeIsUnknown() {
-
     Scene.Client standby = startAStandby();
     Host leader =
         cluster.hosts().subList(0, 3).stream()
             .filter(it -> it.leadingTerm() > 0)
             .findAny()
             .orElseThrow();
-    // What the resume leaves in the witness shows only once the list is there.
-    Map<String, byte[]> files = cluster.witness.files();
-    Map<String, byte[]> before = new TreeMap<>(files);
-    standby.call(it -> it.resume(IDS));
-    standby.kill();
-    cluster.hosts().subList(3, 7).forEach(Host::losePower);
-    Map<String, byte[]> resumed = new TreeMap<>(files);
-    files.keySet().retainAll(before.keySet());
-    files.putAll(before);
     CompletableFuture<?> erasing =
         scene.new Client(leader.address()).start(it -> it.dictionary(IDS).at(1).erase(FIRST));
     assertThat(scene.world.runUntil(() -> !lists().isEmpty(), A_WHILE)).isTrue();
 
-    files.putAll(resumed);
+    // The leader stands still between its list and its version, while the standby takes over.
+    leader.process().pause();
+    standby.call(it -> it.resume(IDS));
+    standby.kill();
+    cluster.hosts().subList(3, 7).forEach(Host::losePower);
+    leader.process().resume();
 
     assertThat(kindOf(scene.finish(erasing))).isEqualTo(Kind.OUTCOME_UNKNOWN);
     assertThat(isErased()).isTrue();

@@ -55,13 +55,14 @@ public final class OneTest {
     } catch (InvocationTargetException failed) {
       // A parallel stream throws a copy of the failure, which has no message.
       Throwable caught = failed;
-      while (caught.getMessage() == null) {
+      while (caught.getMessage() == null && caught.getCause() != null) {
         caught = caught.getCause();
       }
       if (!(caught instanceof AssertionError || caught instanceof Violation)) {
         throw failed;
       }
-      System.out.println("seed of " + args[2] + " fails " + caught.getMessage().replace('\n', ' '));
+      String message = String.valueOf(caught.getMessage());
+      System.out.println("seed of " + args[2] + " fails " + message.replace('\n', ' '));
     }
     System.exit(0);
   }

@@ -510,3 +510,5 @@ After that reading, `encode` and `decode` got their tasks of 256 copies back, an
 Two plants moved to scripted tests because their searches had stopped finding them. The unreadable file's had run for 1,500 core-seconds, and `HistoriesTest`'s 80 seeds missed the lost original's. So the storms may no longer reach either fault, and why was not traced.
 
 A reader who did not write it (a model) then read da2b0633, for [seed 350](scenario-leaves-no-voter-a-way-to-fence.md), and ran nothing. It is right: every voter that was left was cut off from the witness, and the manual says that a restarted one then waits. The way back is given only in that case, and within the same two minutes.
+
+`MonitorTest` counted a new worker's own requests for the status among those that polling must not cause, so its cluster now has no worker. No second reader has seen that.

@@ -47,3 +47,5 @@ At ec889cdb and 34f53c4b, seed 9002141 of `OverlappingRunsTest.whileAnEarlierRel
 An adopted load's partition is restated by itself. A rerun of that load, with `--append` and a late file, then exits with 0, while revision 4 empties the id. So the empty read is right.
 But `Promises.passesOver` takes a run for a rerun only if its `--append` is the same too. The seed passes once it compares only `--out`, id and revision.
 That change has been made. It accepts more orders of commands, and the writer has always passed over such a partition for any rerun.
+
+Once, in a whole run of the suite, `StatusPageTest` waited three minutes for a real cluster's page to show its dictionary. It passed in the run before, and alone afterwards. What the page showed was not kept.

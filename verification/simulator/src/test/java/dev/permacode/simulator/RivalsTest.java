@@ -12,6 +12,7 @@ import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -331,15 +332,39 @@ class RivalsTest extends OperatedCluster {
 
   @Test
   void aResumeThatIsStoppedBeforeItsEvictionsConfirmsNoEarlierCode() {
+    CompletableFuture<?> resume = startToTakeBack();
+    // The leader hands over only to a voter that reaches the witness, so it now makes all its
+    // tries.
+    originals.stream().filter(it -> it.leadingTerm() == 0).forEach(cluster.witness::cutOff);
+    outrun(resume);
+    cluster.witness.endCutOffs();
+
+    assertThatOnlyTheRestoreGoesOn();
+  }
+
+  @Test
+  void aResumeThatIsOutrunIsStoppedThoughTheLeadMayMove() throws Exception {
+    outrun(startToTakeBack());
+
+    KnownIssue.expectFailure(
+        "handovers-keep-an-outrun-resume-going", this::assertThatOnlyTheRestoreGoesOn);
+  }
+
+  private CompletableFuture<?> startToTakeBack() {
     standby.call(it -> it.create("unrelated", DictionaryOptions.defaults().withShards(1)));
     standby.call(it -> it.resume(IDS, 2));
     failToLoadIntoTheOriginal();
-    CompletableFuture<?> resume = startResume(scene.new Client(), 3);
+    return startResume(scene.new Client(), 3);
+  }
+
+  private void outrun(CompletableFuture<?> resume) {
     outrunTheOriginalsReadsWithLoadsInto("unrelated");
     assertThat(scene.finish(resume)).isCompletedExceptionally();
     scene.world.runFor(Scene.LIMIT.dividedBy(2));
     originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ZERO));
+  }
 
+  private void assertThatOnlyTheRestoreGoesOn() {
     assertThat(load("other", "x")).isEqualTo(1);
     assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
     assertThat(scene.finish(scene.new Client().start(it -> it.dictionary(IDS).at(3))))

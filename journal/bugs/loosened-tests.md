@@ -512,3 +512,6 @@ Two plants moved to scripted tests because their searches had stopped finding th
 A reader who did not write it (a model) then read da2b0633, for [seed 350](scenario-leaves-no-voter-a-way-to-fence.md), and ran nothing. It is right: every voter that was left was cut off from the witness, and the manual says that a restarted one then waits. The way back is given only in that case, and within the same two minutes.
 
 `MonitorTest` counted a new worker's own requests for the status among those that polling must not cause, so its cluster now has no worker. No second reader has seen that.
+
+A reader who wrote neither (a model) read two more, and ran nothing. `UnknownOutcomesTest` (55d32211) now has a real takeover in place of a swap of the witness's files, which had also rolled a record back. It is as strict.
+`RivalsTest` (28f46bd0) keeps its old script as an expected failure, since [the product stalls](handovers-keep-an-outrun-resume-going.md). The script that passes keeps the lead from moving, so it is narrower, and its assertions are the same.

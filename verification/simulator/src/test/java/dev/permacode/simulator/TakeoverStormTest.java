@@ -33,7 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
  * writes. No code may be shown with two values. {@code -Dstorm.seeds=N} plays more.
  */
 class TakeoverStormTest {
-  private static final int SEEDS = Integer.getInteger("storm.seeds", 8);
+  // About one seed in ten catches a resume that evicts nobody, so several of these should,
+  // however a change shifts the draws.
+  private static final int SEEDS = Integer.getInteger("storm.seeds", 72);
   private static final int FAULTS = 50;
   private static final Pattern HIGHEST = Pattern.compile("has seen codes of '\\w+' up to (\\d+)");
 

@@ -84,4 +84,7 @@ Without the drop, or without the old record, that `resume` is refused.
 
 **The check is right to fail.** [The promise](../../docs/promises.md#old-and-lost-disks) excepts a witness that goes back, so it is not broken. But as with the stopped catalog, the cluster had the time and the evidence to mend the record.
 
+**Seed 3810 shows it too.** The record is copied with `a` up to code 2, code 3 is confirmed, and `a` is dropped. The record goes back, and from second 70 n0 leads with the whole log and marks `a` as dropped, still at 2.
+At second 80 the disks go back, `resume --after 2` passes, and code 3 is given again. There was no time for the fix, so `SimulationTest` expects exactly that failure of that seed, and judges every other as before.
+
 **A fix, not built.** The leader should raise a dropped dictionary's entry to the catalog's highest code, and add one if the old record lacks that dictionary. `Dropped` has no head, so the entry needs a way to give a code without a version.

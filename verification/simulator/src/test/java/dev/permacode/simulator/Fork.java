@@ -16,10 +16,11 @@ final class Fork {
 
   /** For a few seeds, which end before the optimising compiler would pay. */
   static String simulate(String classPath, int cores, String... arguments) throws IOException {
+    // A heap that runs short clears soft references, which makes a seed another run.
     return run(
         classPath,
         cores,
-        List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx1g"),
+        List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx3g"),
         arguments);
   }
 

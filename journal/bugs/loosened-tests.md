@@ -517,4 +517,4 @@ A reader who wrote neither (a model) read two more, and ran nothing. `UnknownOut
 `RivalsTest` (28f46bd0) keeps its old script as an expected failure, since [the product stalls](handovers-keep-an-outrun-resume-going.md). The script that passes keeps the lead from moving, so it is narrower, and its assertions are the same.
 The same reader read 3ba5d225, which lets `SimulationTest` excuse one failure of seed 3810, by its exact message, as [a known bug](replaced-voter-makes-a-second-majority.md#seed-427). All other failures count as before.
 
-Seeds 1 to 40 once gave other events in a forked JVM of 1 GB. Clearing soft references has that effect, so the forks now have 3 GB.
+Seeds 1 to 40 once gave other events in a forked JVM of 1 GB. Clearing soft references does change seeds, so the forks now have 3 GB. But that cause is not proven: nine further runs, one of them in 1 GB, all agreed.

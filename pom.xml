@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.permacode</groupId>
   <artifactId>permacode</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Permacode</name>
   <description>A distributed dictionary of permanent, dense, 64-bit codes for strings.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.permacode</groupId>
     <artifactId>permacode</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>permacode-core</artifactId>
   <description>String batches, hashing, packing, and the interfaces to clock, network and disk.</description>

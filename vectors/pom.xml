@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.permacode</groupId>
     <artifactId>permacode</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>permacode-vectors</artifactId>
   <description>Hashing, packing and Snappy for processors with AVX2 or AVX-512.</description>

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The archive, read-only in a folder with spaces in its name, and run through a link. */
 final class ReleaseTest {
-  private static final String NAME = "permacode-0.6.0";
+  private static final String NAME = "permacode-0.7.0";
 
   /** With this flag the JVM refuses to start without a valid cache of classes. */
   private static final String NEED_CACHE = "-XX:AOTMode=on";
@@ -242,7 +242,7 @@ final class ReleaseTest {
             "compile")
         .succeeded();
     cli.run("create", "user_id").succeeded();
-    String jar = "dev/permacode/permacode-client-shaded/0.6.0/permacode-client-shaded-0.6.0.jar";
+    String jar = "dev/permacode/permacode-client-shaded/0.7.0/permacode-client-shaded-0.7.0.jar";
     page.check(
         "java",
         Cli.in(project)
@@ -252,7 +252,7 @@ final class ReleaseTest {
 
   @Test
   void itHasSparksJarAndTheSystemdUnit() throws Exception {
-    String name = "permacode-spark-0.6.0.jar";
+    String name = "permacode-spark-0.7.0.jar";
     assertThat(home.resolve("spark").resolve(name)).hasSameBinaryContentAs(built.resolve(name));
     try (JarFile jar = new JarFile(built.resolve(name).toFile())) {
       assertThat(jar.stream().map(Object::toString))

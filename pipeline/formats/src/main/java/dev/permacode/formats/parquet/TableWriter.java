@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes one file from front to back: chunks, copied or new, and then the footer. */
 final class TableWriter {
   /** Readers parse this, in this form, to decide whether to trust the statistics. */
-  private static final String CREATED_BY = "permacode version 0.6.0 (build release)";
+  private static final String CREATED_BY = "permacode version 0.7.0 (build release)";
 
   private final OutputStream out;
   private final FileMetaData metadata;

@@ -215,9 +215,10 @@ colliding hashes, codes above 2^32, a snapshot and a log tail; a table with code
 `answers.json`, whose codes come from the tests' model. From format 2 on, there are also altered dictionaries with retired codes.
 `format-3-0.4.0` adds `outputs/jobs`: finished, restated, appended, partitioned, shared and unfinished folders, with their inputs.
 `format-4` adds an import, an erasure, a backup, a table of bitmaps and sealed versions. `format-4-0.5.0`, which 78d2137f wrote, adds its witness, and two imports that are still held. `format-5` has the same, from 0.6.0.
+`format-6` adds the witness's record and lists, old levels, a stream's versions, erasures whose bytes wait, backups that keep earlier runs' files, and copies with more shards. `StoredCopiesTest` reads those. It has no Iceberg table, since a table's files name their own absolute paths.
 `StoredClusterTest` copies every `format-*` there, starts it on free ports, reads
 each version both ways, verifies every replica, and loads more. Never change one. To add one, with ports 64210 to 64212 free:
 
 ```sh
-./mvnw -pl cli -am package -Dtest=MakeStoredCluster -Dsurefire.failIfNoSpecifiedTests=false -Dformat=5
+./mvnw -pl cli -am package -Dtest=MakeStoredCluster -Dsurefire.failIfNoSpecifiedTests=false -Dformat=7
 ```

@@ -49,6 +49,7 @@ final class MakeStoredCluster extends Workbench {
     StoredCluster made = StoredCluster.ofFormat(System.getProperty("format", "1"));
     assertThat(made.folder()).as("A stored cluster is never replaced.").doesNotExist();
     try (TestCluster cluster = new TestCluster()) {
+      cluster.useJavaOptions("-Dpermacode.sliceEntries=128");
       cluster
           .start(
               "--nodes",
@@ -81,6 +82,7 @@ final class MakeStoredCluster extends Workbench {
         writeOutputs();
         alterAndResume("tablets");
         holdAndRename("held_later");
+        new MakeStoredCopies(cli, client).make();
         new MakeStoredJobs(cli).make();
         answers = List.of(answers(users, Long.SIZE), answers(pages, 6));
         for (Dictionary each : List.of(users, pages)) {
@@ -91,6 +93,8 @@ final class MakeStoredCluster extends Workbench {
       checkSlabs(cluster, answers.getFirst(), answers.getLast());
       assertThat(filesNamed(cluster.folder(), "sealed-.*")).hasSize(StoredCluster.NODES);
       assertThat(filesNamed(cluster.folder(), ".*index")).isNotEmpty();
+      assertThat(StoredCluster.oldLevels(cluster.folder(), answers.getFirst().identity()))
+          .isNotEmpty();
       StoredCluster.copy(cluster.folder(), made.cluster(), ALL_BUT_PROCESS_FILES);
       StoredCluster.copy(folder.resolve("outputs"), made.outputs(), ".*");
       made.keep(answers);

@@ -1,10 +1,15 @@
 package dev.permacode.cli.stored;
 
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.records.Frame;
+import dev.permacode.records.IndexDirectory;
 import dev.permacode.testkit.Cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +82,20 @@ record StoredCluster(Path folder) {
           .sorted()
           .toList();
     }
+  }
+
+  /** The index files that name the slices of a dictionary's old levels. */
+  static List<Path> oldLevels(Path cluster, String identity) throws IOException {
+    List<Path> levels = new ArrayList<>();
+    for (Path index : filesNamed(cluster, identity + ".*\\.index")) {
+      String name = index.getFileName().toString();
+      try (Disk.File file = new LocalDisk(index.getParent()).open(name)) {
+        if (Frame.read(IndexDirectory.class, file, name).level().isPresent()) {
+          levels.add(index);
+        }
+      }
+    }
+    return levels;
   }
 
   static void copy(Path from, Path to, String namePattern) throws IOException {

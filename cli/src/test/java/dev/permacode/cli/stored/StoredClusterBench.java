@@ -8,8 +8,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -62,6 +64,15 @@ abstract class StoredClusterBench {
       cliOf(cluster).run("resume", "--nothing-lost").succeeded();
     }
     cluster.start().succeeded();
+  }
+
+  /** An index file counts only with the time that its name ends in, which Git does not keep. */
+  static void giveIndexesTheirTimes(TestCluster cluster) throws IOException {
+    for (Path file : StoredCluster.filesNamed(cluster.folder(), ".*\\.index")) {
+      String time = file.getFileName().toString().replaceAll(".*-|\\.index", "");
+      Files.setLastModifiedTime(
+          file, FileTime.from(Long.parseLong(time, 16), TimeUnit.NANOSECONDS));
+    }
   }
 
   void copyToFreePorts(StoredCluster stored, TestCluster cluster) throws IOException {

@@ -25,13 +25,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -127,15 +125,6 @@ final class StoredClusterTest extends StoredClusterBench {
     }
   }
 
-  /** An index file counts only with the time that its name ends in, which Git does not keep. */
-  private void giveIndexesTheirTimes(TestCluster cluster) throws IOException {
-    for (Path file : filesNamed(cluster.folder(), ".*\\.index")) {
-      String time = file.getFileName().toString().replaceAll(".*-|\\.index", "");
-      Files.setLastModifiedTime(
-          file, FileTime.from(Long.parseLong(time, 16), TimeUnit.NANOSECONDS));
-    }
-  }
-
   /** A fold of such tiny slices writes dozens of files, so nearly any moment is inside one. */
   @ParameterizedTest
   @ValueSource(strings = {"1", "2", "3", "3-0.4.0", "4-0.5.0", "5"})
@@ -180,7 +169,7 @@ final class StoredClusterTest extends StoredClusterBench {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2", "3", "3-0.4.0", "4", "4-0.5.0", "5"})
+  @ValueSource(strings = {"2", "3", "3-0.4.0", "4", "4-0.5.0", "5", "6"})
   void kindsAndRetiredCodesStillHold(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
@@ -233,7 +222,7 @@ final class StoredClusterTest extends StoredClusterBench {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"4", "4-0.5.0", "5"})
+  @ValueSource(strings = {"4", "4-0.5.0", "5", "6"})
   void whatFormat4AddedStillHolds(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
@@ -267,16 +256,18 @@ final class StoredClusterTest extends StoredClusterBench {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"4-0.5.0", "5"})
+  @ValueSource(strings = {"4-0.5.0", "5", "6"})
   void itsWitnessHoldsAndErasuresOutlastAnUpgradeAndARestart(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
-      Path entry = filesNamed(folder.resolve("witness"), ".*entry").getFirst();
-      assertThat(
-              Frame.decode(WitnessEntry.class, Files.readAllBytes(entry), "entry").dictionaries())
-          .hasSize(9);
+      if (stored.format() < 6) {
+        Path entry = filesNamed(folder.resolve("witness"), ".*entry").getFirst();
+        assertThat(
+                Frame.decode(WitnessEntry.class, Files.readAllBytes(entry), "entry").dictionaries())
+            .hasSize(9);
+      }
       assertThat(hasAPrefixInPlainText(cluster)).isEqualTo(stored.format() == 4);
       start(stored, cluster);
       Cli cli = cliOf(cluster);

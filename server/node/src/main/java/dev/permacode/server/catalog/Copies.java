@@ -110,8 +110,8 @@ public final class Copies {
     }
   }
 
-  /** The highest code of the dictionary's twin, with its lost versions, or 0. */
-  public long highestCodeOfTwin(DictionarySpec spec) {
+  /** The highest code of the twin, with its lost versions, if this dictionary lacks it, or 0. */
+  public long highestCodeLackedOfTwin(DictionarySpec spec) {
     synchronized (catalog) {
       return state
           .topology
@@ -121,6 +121,7 @@ public final class Copies {
                   Math.max(
                       catalog.head(it.id()).size(),
                       catalog.state(it.id()).closure().map(Closure::highestCode).orElse(0L)))
+          .filter(code -> code > catalog.head(spec.id()).size())
           .orElse(0L);
     }
   }

@@ -105,7 +105,8 @@ final class Resumptions {
               staysAFreshRestore
                   ? 0
                   : Math.max(
-                      elsewhere.highestCode(), catalog.copies().highestCodeOfTwin(layout.spec()))),
+                      elsewhere.highestCode(),
+                      catalog.copies().highestCodeLackedOfTwin(layout.spec()))),
           request.name(),
           after);
       LostHistory.requireSizeCovered(request, layout.spec(), before.head());

@@ -38,7 +38,11 @@ class StatusPageTest {
   }
 
   private void awaitText(String selector, String words) throws Exception {
-    Cli.waitUntil(() -> browser.text(selector).contains(words));
+    try {
+      Cli.waitUntil(() -> browser.text(selector).contains(words));
+    } catch (AssertionError late) {
+      throw new AssertionError("No '" + words + "' on the page:\n" + browser.text("body"), late);
+    }
   }
 
   @Test

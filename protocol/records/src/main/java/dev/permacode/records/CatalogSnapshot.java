@@ -13,6 +13,7 @@ import java.util.List;
  * @param witness the identity of the one that it has adopted, or 0
  * @param rules one for each dictionary, from format 3 on
  * @param lastResumeAt as in {@link Command.Resume}
+ * @param lastOfDropped what the witness is to keep of each dictionary that format 6 has dropped
  */
 public record CatalogSnapshot(
     @Tag(1) StoredTopology topology,
@@ -31,4 +32,5 @@ public record CatalogSnapshot(
     @Tag(601) List<LastBackup> backups,
     @Tag(800) List<SealedVersions> sealed,
     @Tag(value = 21, since = 5) List<WitnessedVersion> witnessed,
-    @Tag(value = 810, since = 6) List<NotedLists> notedLists) {}
+    @Tag(value = 810, since = 6) List<NotedLists> notedLists,
+    @Tag(value = 870, since = 6, anyLength = true) List<WitnessEntry.Reached> lastOfDropped) {}

@@ -93,6 +93,25 @@ public record WitnessEntry(
           lastList);
     }
 
+    public Reached withEras(List<Era> all) {
+      return new Reached(
+          dictionary,
+          name,
+          head,
+          rule,
+          resumptions,
+          all,
+          origin,
+          renames,
+          isDropped,
+          isHeld,
+          isFreshRestore,
+          lastErasure,
+          erasedMillis,
+          turn,
+          lastList);
+    }
+
     public Reached withTurn(long number) {
       return new Reached(
           dictionary,

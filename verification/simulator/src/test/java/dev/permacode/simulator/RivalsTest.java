@@ -115,6 +115,18 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
+  void itsDropTellsOfNoCodeThatItNeverConfirmed() {
+    standby.call(it -> it.resume(IDS, 2));
+    failToLoadIntoTheOriginal();
+
+    call(it -> it.drop(IDS));
+    load("other", "x");
+
+    assertThat(standby.call(Permacode::status).problems()).isEmpty();
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+  }
+
+  @Test
   void norOneThatALeaderWroteJustBeforeItDied() {
     List<Runnable> late = cluster.witness.detainSwaps();
     Scene.Client writer = scene.new Client();

@@ -3,7 +3,6 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.simulator.cluster.Case;
-import dev.permacode.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,29 +14,15 @@ class SimulationTest {
   private static final int SEEDS =
       Math.max(1_000, 125 * Runtime.getRuntime().availableProcessors());
 
-  private static final long KNOWN_SEED = 3810;
-  private static final String KNOWN_FAILURE =
-      "seed 3810 fails Histories: Pair[value=value-5, code=3] has the code of value-3";
-
   @Test
   void thePromisesHoldAndEveryCaseIsReached() {
     Campaign campaign = Campaign.run("seed", 1, SEEDS, 10, SimulationTest::runAndTell);
     System.out.println(campaign.cases() + campaign.summary());
-    assertThat(campaign.failures())
-        .as("see each with: bin/simulate replay SEED")
-        .isSubsetOf(KNOWN_FAILURE);
+    assertThat(campaign.failures()).as("see each with: bin/simulate replay SEED").isEmpty();
     assertThat(campaign.reached().entrySet())
         .hasSizeGreaterThan(Case.values().length)
         .filteredOn(seeds -> seeds.getValue() == 0)
         .isEmpty();
-  }
-
-  @Test
-  void anOldRecordLearnsTheHighestCodeOfADroppedDictionary() throws Exception {
-    List<String> failures = Campaign.run(KNOWN_SEED, 1, 1).failures();
-    assertThat(failures).isSubsetOf(KNOWN_FAILURE);
-    KnownIssue.expectFailure(
-        "replaced-voter-makes-a-second-majority", () -> assertThat(failures).isEmpty());
   }
 
   /** The campaign takes minutes, so a failure is printed as soon as it is found. */

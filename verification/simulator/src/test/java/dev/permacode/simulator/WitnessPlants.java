@@ -13,6 +13,9 @@ final class WitnessPlants {
   private static final Edit SWEEPS_UNWITNESSED =
       new Edit("server.replica.Replica", "witnessed.restrict(progress)", "progress");
 
+  private static final Edit FORGETS_DROPS =
+      new Edit("server.witness.DroppedRecords", "filter(counts)", "filter(_ -> false)");
+
   static final List<Plant> ALL =
       List.of(
           new Plant(
@@ -53,6 +56,14 @@ final class WitnessPlants {
               "test OldRecordTest aStoppedCatalogBringsItUpToDate",
               new Edit(ROUND, "office.consensus::hasSeenPast", "_ -> false")),
           new Plant(
+              "an old record keeps a dropped dictionary's old highest code",
+              "test OldRecordTest itLearnsTheHighestCodeOfADroppedDictionary",
+              FORGETS_DROPS),
+          new Plant(
+              "a drop tells the witness of codes that lost to another cluster",
+              "test RivalsTest itsDropTellsOfNoCodeThatItNeverConfirmed",
+              new Edit("server.catalog.CommandEffects", "noted == null ||", "true ||")),
+          new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
               new Edit(
@@ -92,7 +103,8 @@ final class WitnessPlants {
               "the witness forgets a dropped dictionary",
               "test HousekeepingTest aRestoreFromBeforeADropIsHeldToTheDroppedCodes",
               new Edit(ROUND, "filter(standing::isDropped)", "filter(_ -> false)"),
-              new Edit(ROUND, "Stream.of(seen.asDropped())", "Stream.empty()")),
+              new Edit(ROUND, "Stream.of(seen.asDropped())", "Stream.empty()"),
+              FORGETS_DROPS),
           new Plant(
               "a drop in an old catalog deletes files at once",
               "test HousekeepingTest aDropInAnOldCatalogDeletesNothingWhileTheNewestCanBePutBack",

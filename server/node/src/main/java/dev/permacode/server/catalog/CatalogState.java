@@ -11,6 +11,7 @@ import dev.permacode.records.Closure;
 import dev.permacode.records.LastBackup;
 import dev.permacode.records.StoredPosition;
 import dev.permacode.records.StoredWorker;
+import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.records.WitnessedVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +37,9 @@ final class CatalogState {
 
   /** By origin, the erasure lists that a dictionary has lacked, or had when it was dropped. */
   final Map<Long, Set<Long>> notedLists = new TreeMap<>();
+
+  /** What the witness is to keep of each dictionary that format 6 has dropped. */
+  final Map<Long, Reached> lastOfDropped = new LinkedHashMap<>();
 
   Spool spool;
   long lastAttempt;

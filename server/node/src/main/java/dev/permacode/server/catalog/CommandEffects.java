@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Dropped;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.values.Rule;
 import dev.permacode.records.Attempt;
@@ -187,6 +188,7 @@ final class CommandEffects {
               state.log(id).lists.keySet().stream()
                   .filter(list -> !catalog.keepsToItself(id, list))
                   .toList());
+      state.lastOfDropped.put(id, Reach.of(catalog, spec, confirmedHistoryOf(id)).asDropped());
     }
     state.topology =
         Topologies.drop(
@@ -205,6 +207,15 @@ final class CommandEffects {
     state.backups.remove(id);
 
     state.attempts.values().removeIf(open -> open.dictionary() == id);
+  }
+
+  /** Later versions may have lost to another cluster, which word of their codes would stop. */
+  private Lineage confirmedHistoryOf(long id) {
+    Lineage whole = catalog.lineage(id);
+    WitnessedVersion noted = state.witnessed.get(id);
+    return noted == null || noted.version() >= whole.head().version()
+        ? whole
+        : whole.through(catalog.head(id, noted.version()));
   }
 
   /** An alter of a stopped dictionary does not make the rule that it has lost old. */

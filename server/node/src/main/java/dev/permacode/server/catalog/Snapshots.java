@@ -141,7 +141,8 @@ final class Snapshots {
                 it ->
                     new NotedLists(
                         it.getKey(), it.getValue().stream().mapToLong(id -> id).toArray()))
-            .toList());
+            .toList(),
+        List.copyOf(state.lastOfDropped.values()));
   }
 
   void restore(InputStream stream) throws IOException {
@@ -159,6 +160,9 @@ final class Snapshots {
 
     state.witnessed.clear();
     saved.witnessed().forEach(it -> state.witnessed.put(it.dictionary(), it));
+
+    state.lastOfDropped.clear();
+    saved.lastOfDropped().forEach(it -> state.lastOfDropped.put(it.dictionary(), it));
 
     state.formerClusters = saved.formerClusters();
     state.witness = saved.witness();

@@ -21,6 +21,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -162,7 +163,10 @@ final class WitnessKeeper {
       }
       landed = held.get();
       noteInCatalog(landed.values(), moment.topology().members().size());
-      records = held;
+      // A drop that came before the note keeps an earlier version, so this one is not confirmed.
+      Map<Long, Reached> noted = new LinkedHashMap<>(landed);
+      noted.keySet().removeIf(dictionary -> !catalog.has(dictionary));
+      records = Optional.of(noted);
       noteWitnessed(moment);
       noteTimeOfRound(office.scheduler.since(start));
       away = Optional.empty();

@@ -14,6 +14,7 @@ import dev.permacode.records.WitnessRecord;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Claims;
 import dev.permacode.server.witness.ClusterRecord;
+import dev.permacode.server.witness.DroppedRecords;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Rivals;
 import dev.permacode.server.witness.SetApart;
@@ -131,6 +132,7 @@ final class WitnessRound {
               || mark.filter(office.consensus::hasSeenPast).isPresent();
       if (!goesOn
           && before.reached().stream().noneMatch(this::isDroppedSince)
+          && finalDropsLackedBy(before).lacked().isEmpty()
           && mark.filter(it -> office.consensus.mayHold(it.at())).isEmpty()) {
         // This catalog may yet be put aside. No fence can rest on it, since it lacks the position.
         requireOffice();
@@ -260,7 +262,9 @@ final class WitnessRound {
         Stream.concat(
             lost.stream().filter(it -> fork(it.dictionary()).isEmpty()),
             own.stream().filter(it -> fork(it.dictionary()).isPresent()));
-    return new WitnessEntry(reached, lastOfEach(Stream.concat(kept, dropped)), before.ids());
+    List<Reached> carried = lastOfEach(Stream.concat(kept, dropped));
+    return new WitnessEntry(
+        reached, DroppedRecords.lackedBy(seen, catalog, _ -> true).addTo(carried), before.ids());
   }
 
   /** The drop of a stopped dictionary is put aside along with its catalog. Any other is final. */
@@ -270,10 +274,15 @@ final class WitnessRound {
             .anyMatch(it -> !it.wasStopped() && it.covers(seen.dictionary(), seen.head().toHead()));
   }
 
+  private DroppedRecords finalDropsLackedBy(Contents contents) {
+    return DroppedRecords.lackedBy(contents.reachedWithKin(), catalog, it -> !it.wasStopped());
+  }
+
   /** Says nothing new of the stopped dictionaries. */
   private WitnessEntry withDropsAlone(SetApart apart) {
     Contents before = apart.rest();
     Collection<WitnessEntry> entries = before.entries().values();
+    Stream<Reached> lost = entries.stream().flatMap(it -> it.lost().stream());
     Stream<Reached> dropped =
         before.reached().stream().filter(this::isDroppedSince).map(Reached::asDropped);
     return new WitnessEntry(
@@ -281,7 +290,7 @@ final class WitnessRound {
             .flatMap(it -> it.dictionaries().stream())
             .filter(it -> !isDroppedSince(it))
             .toList(),
-        lastOfEach(Stream.concat(entries.stream().flatMap(it -> it.lost().stream()), dropped)),
+        finalDropsLackedBy(before).addTo(lastOfEach(Stream.concat(lost, dropped))),
         apart.ids());
   }
 

@@ -9,6 +9,7 @@ import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.records.WitnessRecord;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.Reach;
 import dev.permacode.server.witness.WitnessFiles.Contents;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -200,8 +201,7 @@ public final class Rivals {
               if (spec != null && hasGoneItsOwnWay(theirs, spec.id()) && !isDroppedSince(theirs)) {
                 Lineage lineage = catalog.lineage(spec.id());
                 // A resume that has no number yet will come after all that there are.
-                long turn =
-                    turnOf(spec.id(), Standing.resumptionsOf(lineage)).orElse(Long.MAX_VALUE);
+                long turn = turnOf(spec.id(), Reach.resumptionsOf(lineage)).orElse(Long.MAX_VALUE);
                 boolean isGone = !own.strangers().contains(file);
                 boolean isStopped = catalog.state(spec.id()).isStopped();
                 all.add(

@@ -5,11 +5,11 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lineage;
-import dev.permacode.records.StoredAlteredRule;
-import dev.permacode.records.StoredHead;
 import dev.permacode.records.WitnessEntry.Era;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.Reach;
+import dev.permacode.server.catalog.VersionSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,23 +53,8 @@ public final class Standing {
 
   private Reached of(Layout layout, List<Reached> seen) {
     long id = layout.spec().id();
-    Lineage lineage = catalog.lineage(id);
-    return new Reached(
-        id,
-        layout.spec().name(),
-        StoredHead.of(lineage.head()),
-        StoredAlteredRule.of(catalog.alteredRule(id)),
-        resumptionsOf(lineage),
-        VersionSet.of(lineage).addAll(erasToInherit(id, seen)).eras(),
-        layout.spec().origin(),
-        layout.spec().formerNames().size(),
-        false,
-        catalog.state(id).isHeld(),
-        catalog.state(id).isUnresumedRestore(),
-        catalog.lastErasure(id),
-        catalog.alteredRule(id).erasedMillis(),
-        0,
-        catalog.keepsToItself(id, catalog.lastErasureList(id)) ? 0 : catalog.lastErasureList(id));
+    Reached own = Reach.of(catalog, layout.spec(), catalog.lineage(id));
+    return own.withEras(VersionSet.of(own.eras()).addAll(erasToInherit(id, seen)).eras());
   }
 
   /**
@@ -89,14 +74,6 @@ public final class Standing {
 
   private boolean isPartOf(Reached seen, long dictionary) {
     return seen.dictionary() == dictionary && catalog.recalls(dictionary, seen.head().toHead());
-  }
-
-  static long[] resumptionsOf(Lineage lineage) {
-    return lineage.resumptions().stream().mapToLong(each -> idOf(each, lineage)).toArray();
-  }
-
-  private static long idOf(Lineage.Resumption resumption, Lineage lineage) {
-    return Digests.fold(resumption.version(), lineage.eraOf(resumption.version()));
   }
 
   /**
@@ -146,7 +123,7 @@ public final class Standing {
     Lineage lineage = catalog.lineage(seen.dictionary());
     Set<Long> lacked =
         Arrays.stream(seen.resumptions()).boxed().collect(Collectors.toCollection(TreeSet::new));
-    Arrays.stream(resumptionsOf(lineage)).forEach(lacked::remove);
+    Arrays.stream(Reach.resumptionsOf(lineage)).forEach(lacked::remove);
     return seen.eras().stream()
         .filter(
             era ->
@@ -255,7 +232,7 @@ public final class Standing {
   }
 
   static boolean isResumedApart(Reached seen, Lineage own) {
-    long[] known = resumptionsOf(own);
+    long[] known = Reach.resumptionsOf(own);
     return Arrays.stream(seen.resumptions())
         .anyMatch(id -> Arrays.stream(known).noneMatch(it -> it == id));
   }
@@ -285,7 +262,7 @@ public final class Standing {
       Lineage own = catalog.lineage(id);
       return own.resumptions().stream()
           .filter(it -> it.size() >= seen.head().size())
-          .mapToLong(it -> idOf(it, own))
+          .mapToLong(it -> Reach.idOf(it, own))
           .filter(resume -> !hasResume(seen, resume))
           .anyMatch(
               resume ->
@@ -390,7 +367,7 @@ public final class Standing {
   /** By a resume that came after the two histories had parted, and left no code to both. */
   private boolean isGivenUp(Reached seen) {
     Lineage lineage = catalog.lineage(seen.dictionary());
-    long[] own = resumptionsOf(lineage);
+    long[] own = Reach.resumptionsOf(lineage);
     return lineage.isResumedAfter(seen.head().size())
         && Arrays.stream(seen.resumptions()).noneMatch(id -> id == own[own.length - 1])
         && forkFrom(seen, seen.dictionary(), List.of(seen)).isEmpty();

@@ -1,4 +1,4 @@
-package dev.permacode.server.witness;
+package dev.permacode.server.catalog;
 
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
@@ -11,10 +11,10 @@ import java.util.TreeMap;
  * Versions of one dictionary, from any number of histories, with all that led to them. One leader
  * commits an era and never goes back, so the last version of each era says it all.
  */
-final class VersionSet {
+public final class VersionSet {
   private final Map<Long, Long> lastByEra = new TreeMap<>();
 
-  static VersionSet of(Lineage lineage) {
+  public static VersionSet of(Lineage lineage) {
     VersionSet set = new VersionSet();
     long last = lineage.head().version();
     for (Lineage.Era era : lineage.eras().reversed()) {
@@ -25,7 +25,7 @@ final class VersionSet {
     return set;
   }
 
-  static VersionSet of(List<Era> eras) {
+  public static VersionSet of(List<Era> eras) {
     return new VersionSet().addAll(eras);
   }
 
@@ -33,27 +33,27 @@ final class VersionSet {
     lastByEra.merge(era, lastVersion, Math::max);
   }
 
-  VersionSet addAll(List<Era> eras) {
+  public VersionSet addAll(List<Era> eras) {
     eras.forEach(era -> add(era.id(), era.lastVersion()));
     return this;
   }
 
-  void removeEra(long era) {
+  public void removeEra(long era) {
     lastByEra.remove(era);
   }
 
-  boolean contains(Head head) {
+  public boolean contains(Head head) {
     return head.version() <= lastByEra.getOrDefault(head.era(), 0L);
   }
 
-  long lastSharedWith(VersionSet other) {
+  public long lastSharedWith(VersionSet other) {
     return lastByEra.entrySet().stream()
         .mapToLong(era -> Math.min(era.getValue(), other.lastByEra.getOrDefault(era.getKey(), 0L)))
         .max()
         .orElse(0);
   }
 
-  List<Era> eras() {
+  public List<Era> eras() {
     return lastByEra.entrySet().stream().map(era -> new Era(era.getKey(), era.getValue())).toList();
   }
 }

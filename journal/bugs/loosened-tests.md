@@ -515,6 +515,6 @@ A reader who did not write it (a model) then read da2b0633, for [seed 350](scena
 
 A reader who wrote neither (a model) read two more, and ran nothing. `UnknownOutcomesTest` (55d32211) now has a real takeover in place of a swap of the witness's files, which had also rolled a record back. It is as strict.
 `RivalsTest` (28f46bd0) keeps its old script as an expected failure, since [the product stalls](handovers-keep-an-outrun-resume-going.md). The script that passes keeps the lead from moving, so it is narrower, and its assertions are the same.
-The same reader read 3ba5d225, which lets `SimulationTest` excuse one failure of seed 3810, by its exact message, as [a known bug](old-record-keeps-a-dropped-dictionarys-code.md). All other failures count as before.
+The same reader read 3ba5d225, which lets `SimulationTest` excuse one failure of seed 3810, by its exact message, as [a known bug](old-record-keeps-a-dropped-dictionarys-code.md). All other failures counted as before, and the excuse went with the fix.
 
 Seeds 1 to 40 once gave other events in a forked JVM of 1 GB. Clearing soft references does change seeds, so the forks now have 3 GB. But that cause is not proven: nine further runs, one of them in 1 GB, all agreed.

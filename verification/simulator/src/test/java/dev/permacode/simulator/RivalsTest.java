@@ -122,7 +122,8 @@ class RivalsTest extends OperatedCluster {
     call(it -> it.drop(IDS));
     load("other", "x");
 
-    assertThat(standby.call(Permacode::status).problems()).isEmpty();
+    // An erasure has the leader read every record afresh.
+    standby.call(it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})));
     assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
   }
 

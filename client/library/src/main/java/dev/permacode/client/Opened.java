@@ -12,6 +12,7 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.values.Reading;
@@ -134,13 +135,16 @@ final class Opened {
   }
 
   long lastErasure() {
-    long version = newest(false).lastErasure();
-    if (version < 0) {
+    Reply.Versions newest = newest(false);
+    if (newest.lastErasure() < 0) {
       throw PermacodeException.invalid(
           "'%s' is a restore that can't tell when its original is erased from, so a copy of its values can't be kept up to date. Use the original, or resume it."
               .formatted(spec().name()));
     }
-    return version;
+    // A restore of an early version lacks strings that only later versions erased.
+    return newest.lineage().resumptions().stream()
+        .mapToLong(Lineage.Resumption::version)
+        .reduce(newest.lastErasure(), Math::max);
   }
 
   List<Version> versions(long count, long upTo) {

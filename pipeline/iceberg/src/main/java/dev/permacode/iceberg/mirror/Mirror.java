@@ -96,6 +96,9 @@ public final class Mirror<U extends View.Unit> {
   /** The dictionaries' versions in this run's first view. */
   private @Nullable List<Long> versionsAtStart;
 
+  /** The widest bound that this run's views have had. It moves on during a long run. */
+  private @Nullable Bound ownBound;
+
   private int filesMade;
   private int filesRemoved;
   private int filesOfOthers;
@@ -225,6 +228,7 @@ public final class Mirror<U extends View.Unit> {
   }
 
   private Outcome resumeOrStart(MirroredTable target, View<U> view) {
+    ownBound = ownBound(view);
     Optional<Bound> staged = target.stagedBound();
     if (staged.isPresent()) {
       tries.noteMet(Need.BRANCH);
@@ -242,13 +246,17 @@ public final class Mirror<U extends View.Unit> {
     return advance(target, view, view.bound(), false);
   }
 
+  private Bound ownBound(View<U> view) {
+    return ownBound == null ? view.bound() : ownBound.widenedTo(view.bound());
+  }
+
   private Outcome advance(MirroredTable target, View<U> view, Bound bound, boolean resumes) {
     PinnedTable table = target.table();
     CatchUp catchUp = target.catchUp(view, bound);
     // With no branch, and units only added, all of the target's files stay and none need be listed.
     Optional<List<U>> added =
         target
-            .summaryIfCurrent(view)
+            .summaryIfCurrent(view, catchUp.reach())
             .flatMap(earlier -> view.unitsAddedSince(earlier, catchUp.reach()));
     List<FileScanTask> files =
         added.isPresent() ? List.of() : table.files(resumes ? STAGING : MAIN_BRANCH);
@@ -260,6 +268,7 @@ public final class Mirror<U extends View.Unit> {
             currentStamps(view));
     checkNoneIsLost(difference.outside(), target, view);
     checkUndoesAll(difference.outside(), target, view, bound);
+    checkOlderFilesStay(table, difference.kept(), ownBound(view), bound);
     TableMetadata shaped = view.shape().applyTo(table.metadata(), difference.missing());
     List<U> units = view.stepOf(difference.nextUnits(options.stepBytes));
     boolean isLast = units.size() == difference.missing().size();
@@ -343,22 +352,35 @@ public final class Mirror<U extends View.Unit> {
     }
   }
 
+  /** Retention may since have reached what only a killed run's wider bound takes in. */
+  private void checkOlderFilesStay(PinnedTable table, List<DataFile> kept, Bound own, Bound bound) {
+    if (own.holds(bound)) {
+      return;
+    }
+    Set<String> staying = kept.stream().map(DataFile::location).collect(Collectors.toSet());
+    Stream<DataFile> going =
+        table.files(MAIN_BRANCH).stream()
+            .filter(bound.selector().and(own.selector().negate()))
+            .map(FileScanTask::file)
+            .filter(file -> !staying.contains(file.location()));
+    SortedSet<String> partitions = PartitionLoss.partitionsOf(going, table.metadata());
+    if (!partitions.isEmpty()) {
+      throw TableRefusal.wouldEmpty(name, partitions);
+    }
+  }
+
   /**
    * Retention looks like any other delete. So no partition may be emptied that may be the only
-   * copy, or that only a staged run's wider bound has taken in.
+   * copy.
    *
    * @param after the files that there would be within the step's bound
    */
   private void checkNothingIsEmptied(
       PinnedTable table, List<FileScanTask> main, List<DataFile> after, View<U> view, Bound bound) {
     Predicate<FileScanTask> mayGo =
-        view.bound()
-            .selector()
-            .and(
-                task ->
-                    !view.mayBeTheOnlyCopy()
-                        || options.mayEmpty.contains(
-                            PartitionLoss.nameOf(task.spec(), task.partition())));
+        task ->
+            !view.mayBeTheOnlyCopy()
+                || options.mayEmpty.contains(PartitionLoss.nameOf(task.spec(), task.partition()));
     List<DataFile> guarded =
         main.stream()
             .filter(bound.selector())

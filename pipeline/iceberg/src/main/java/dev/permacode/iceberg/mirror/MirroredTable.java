@@ -227,17 +227,17 @@ public record MirroredTable(PinnedTable table) {
   /** Whether {@code main} is known to have the view's files, without a look at any manifest. */
   boolean surelyMatches(View<?> view) {
     return describes(view)
-        && summaryIfCurrent(view).isPresent()
+        && summaryIfCurrent(view, view.bound()).isPresent()
         && view.shape().applyTo(table.metadata(), List.of()).changes().isEmpty();
   }
 
   /**
-   * The summary of {@code main}, if within the view's bound that has just the units of the view
-   * which it names, each as it would be made today.
+   * The summary of {@code main}, if within this bound that has just the units of the view which it
+   * names, each as it would be made today.
    */
-  Optional<Map<String, String>> summaryIfCurrent(View<?> view) {
+  Optional<Map<String, String>> summaryIfCurrent(View<?> view, Bound bound) {
     return publishedIn(view.mark())
-        .filter(main -> boundOf(main).holds(view.bound()))
+        .filter(main -> boundOf(main).holds(bound))
         .map(Snapshot::summary)
         .filter(summary -> "false".equals(summary.get(HAS_MISSES)))
         .filter(summary -> Objects.equals(summary.get(ERASURES), summaryOf(view).get(ERASURES)));

@@ -4,8 +4,10 @@ import static dev.permacode.iceberg.commands.TestLake.name;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Result;
 import dev.permacode.testkit.Page;
+import dev.permacode.testkit.TestCluster;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -316,6 +318,26 @@ final class TableCodingTest extends TableWorkbench {
     assertThat(lake.rows("plain", "uid_code_value"))
         .containsExactlyInAnyOrder("null", "null", "bob");
     assertThat(lake.rows("labels", "value", "code")).containsExactly("null 1", "bob 2");
+  }
+
+  @Test
+  void soDoTheyAfterARestoreOfAVersionFromBeforeTheErasure() throws Exception {
+    lake.createEvents();
+    lake.addEvents(1, "spring", "ann");
+    load().succeeded();
+    List<Object> export = List.of("export", users, "--out", name("labels"));
+    cli.run(export).succeeded();
+    cli.start("erase", users, "-", "--confirm", users).feed("ann\n").await().succeeded();
+    cli.run("backup", users, "--to", "backup").succeeded();
+    try (TestCluster other = TestCluster.of(1)) {
+      Cli there =
+          cli.with("PERMACODE_CLUSTER", other.address())
+              .with("XDG_STATE_HOME", cli.folder().resolve("other-state"));
+      there.run("restore", users, "--from", "backup", "--version", 1, "--replicas", 1).succeeded();
+      there.run("resume", users).succeeded();
+      there.run(export).succeeded();
+    }
+    assertThat(lake.rows("labels", "value", "code")).containsExactly("null 1");
   }
 
   @Test

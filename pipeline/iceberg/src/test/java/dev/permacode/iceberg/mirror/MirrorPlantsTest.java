@@ -139,9 +139,9 @@ class MirrorPlantsTest {
           new Bug(
               "a staged step's bound reaches retention",
               "Mirror",
-              "view.bound().selector().and(",
-              "bound.selector().and(",
-              "a day outside the bound",
+              "own.holds(bound)",
+              "true",
+              "a row before the run's own bound",
               27),
           new Bug(
               "an abandoned branch is never given up",

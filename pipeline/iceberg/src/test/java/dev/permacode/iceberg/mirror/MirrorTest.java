@@ -144,6 +144,32 @@ class MirrorTest {
   }
 
   @Test
+  void soIsOneThatSawThoseRowsGoInAnEarlierRun() {
+    run(LOAD);
+    lake.tables.deleteByCopying(lake.table(EVENTS), row -> row.user().equals("b"), List.of());
+    catchUp(LOAD, 2, 3);
+    append(2, "b");
+    assertRefused(() -> catchUp(LOAD, 2, 3), Reason.CANNOT_CATCH_UP, ": day=2.");
+  }
+
+  @Test
+  void aKilledRunsWiderBoundRemovesNothingThatRetentionHasReachedSince() {
+    append(1, "early");
+    run(LOAD);
+    append(2, "d");
+    append(3, "e");
+    whileMaking =
+        () -> {
+          throw new IllegalStateException("killed");
+        };
+    assertThatThrownBy(() -> run(LOAD, since(1), IN_STEPS)).hasMessage("killed");
+    whileMaking = () -> {};
+    lake.tables.deleteByCopying(lake.table(EVENTS), row -> row.user().equals("early"), List.of());
+    run(LOAD, since(2), PLAIN);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("early", "a", "b", "c", "d", "e");
+  }
+
+  @Test
   void anotherTableOrDictionaryIsRefusedEvenWithRebuild() {
     lake.catalog.createTable(ENCODE.target().identifier(), OtherPrograms.SCHEMA);
     assertRefused(() -> run(ENCODE, Bound.ALL, REBUILD), Reason.ANOTHER_RECIPE, "did not make it");

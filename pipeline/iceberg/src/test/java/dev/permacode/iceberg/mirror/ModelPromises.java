@@ -96,6 +96,13 @@ final class ModelPromises {
     (daysCaughtUp > 0 ? rows : old)
         .stream().filter(row -> row.number(DAY) < since).forEach(wanted::add);
     sameRows(wanted, rows, idsCopiedBy(saw.command), "rows at a commit");
+    Map<String, Long> older = countsBefore(saw.bound.least(), rows, idsCopiedBy(saw.command));
+    countsBefore(saw.bound.least(), old, idsCopiedBy(saw.command))
+        .forEach(
+            (row, count) ->
+                check(
+                    older.getOrDefault(row, 0L) >= count,
+                    "a row before the run's own bound was lost: " + row));
     checkNothingEmptied(saw, old, rows);
     checkCodes(saw, after, rows);
   }
@@ -179,7 +186,6 @@ final class ModelPromises {
     old.forEach(row -> emptied.add(row.number(DAY)));
     rows.forEach(row -> emptied.remove(row.number(DAY)));
     for (long day : emptied) {
-      check(day >= saw.bound.least(), "a day outside the bound was emptied");
       check(
           !isOnlyCopy || saw.options.mayEmpty().contains("day=" + day),
           "bitmaps were emptied unasked");

@@ -127,13 +127,14 @@ A run goes no further back than the last one did, so a partition that the user h
 
 The model runs it in an eighth of its seeds, with two planted bugs, and passed 288 such seeds and 51 others.
 
-A third tester (a model) found three more faults, each with exit status 0:
+A third tester (a model) found more faults, each with exit status 0:
 
 | Found | Cause | Fix |
 |---|---|---|
 | A partition that was deleted and appended again, with a run between, was doubled as it left the duration. | The short way for a source that has only gained files skipped the refusal. It assumed that the target had matched the source back to the reach, but that was known only back to the bound. | It is taken only if the last run's bound holds the reach. |
 | After a kill, a run with a later `--since` removed users that retention had cut from part of a day. | It took on the killed run's wider bound, and refused only to empty a whole partition. The model checked only that too. | The branch is given up if any file before the run's own bound would go. Giving up every wider branch was rejected, since a first run would then lose its work to each kill. |
 | After a restore of a version from before an erasure, on a new witness, `export` and `decode` kept the erased value. | That restore has the tombstone, but no version that erased. | A resume counts as an erasure, at the cost of writing such tables again. |
+| With no `--by`, delete files emptied the only bitmap unasked. | A unit of no rows wrote one empty bitmap, which passed for a survivor. | It writes no row. |
 
 The second tester also found that `encode --missing error` kept an earlier run's nulls, and that a renamed column made `bitmap` take a partition for emptied. Such files are now stale, and partitions are compared by their fields' ids.
 `count` read one file to check a condition's type, and gave 0 for a mistyped day if that file had only null times. It now reads one with a value. And no catalog's connection had a time limit, so a silent one stopped `--follow` for good.

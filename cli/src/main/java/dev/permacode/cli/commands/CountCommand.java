@@ -183,6 +183,7 @@ final class CountCommand extends CountingCommand {
             column,
             breakdown().by(),
             question,
+            /* needsEveryPeriod= */ !ranges.isEmpty(),
             merging,
             files -> count(files, question, merging));
     sources = counted.sources();

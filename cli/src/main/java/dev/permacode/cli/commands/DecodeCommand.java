@@ -130,6 +130,7 @@ final class DecodeCommand extends CodingCommand {
               column,
               List.of(),
               asked.question(),
+              /* needsEveryPeriod= */ false,
               merging(),
               files ->
                   memory

@@ -322,6 +322,7 @@ final class TableCommands {
       @Nullable String column,
       List<String> by,
       Question question,
+      boolean needsEveryPeriod,
       Merging merging,
       Parallel.Mapping<DatasetSource, R> task)
       throws IOException, InterruptedException {
@@ -335,7 +336,14 @@ final class TableCommands {
           () -> {
             try (BitmapSets sets =
                 BitmapSets.open(
-                    catalogs, names, bitmaps, by, question, merging, memory.spillFolder())) {
+                    catalogs,
+                    names,
+                    bitmaps,
+                    by,
+                    question,
+                    needsEveryPeriod,
+                    merging,
+                    memory.spillFolder())) {
               return new Sourced<>(
                   sets.files().reading(() -> task.apply(sets.files())),
                   sets.sources().stream()

@@ -147,6 +147,23 @@ class StandbyTest extends OperatedCluster {
   }
 
   @Test
+  void anOriginalThatBecomesTheStandbyKeepsNoErasedValue() {
+    load(IDS, SECRET);
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    standby.call(it -> it.resume(IDS));
+    scene.world.runFor(A_WHILE);
+    assertRefused(scene.new Client(), it -> load(it, IDS, "late"), "Another cluster has gone on");
+    call(it -> it.drop(IDS));
+
+    standby.call(it -> it.dictionary(IDS).latest().erase(new Codes(new long[] {1})));
+    standby.call(it -> BackupRun.backUp(it, IDS, new LocalFile(backup), Watcher.NONE));
+    restoreBackupAs(IDS);
+    scene.world.runFor(A_WHILE);
+    assertThat(isOnAnyDisk(SECRET)).isFalse();
+  }
+
+  @Test
   void aHeldOriginalHasNoLatestVersionOnceItIsTakenOver() {
     load(IDS, "apple");
     backUp(IDS);

@@ -110,6 +110,10 @@ final class WitnessPlants {
               "test HousekeepingTest aDropInAnOldCatalogDeletesNothingWhileTheNewestCanBePutBack",
               new Edit("server.replica.Drops", "isFinal || !it.wasStopped()", "true")),
           new Plant(
+              "a stopped original's files outlast its whole restore",
+              "test StandbyTest anOriginalThatBecomesTheStandbyKeepsNoErasedValue",
+              new Edit("server.replica.Drops", "isRestoredWhole(it, topology, others)", "false")),
+          new Plant(
               "a dictionary that is held makes a drop final",
               "test HoldsAndStopsTest aRestoreThatIsNotResumedDeletesNoFilesOfAStoppedDictionary",
               new Edit(

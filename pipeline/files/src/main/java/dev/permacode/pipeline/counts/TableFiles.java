@@ -80,6 +80,11 @@ public final class TableFiles {
     return cells;
   }
 
+  /** Leaves out the empty bitmap that an input with no rows and no groups gives. */
+  public void clear() {
+    files.getFirst().clear();
+  }
+
   public int groups() {
     return groups;
   }

@@ -34,12 +34,14 @@ import org.apache.iceberg.types.Type;
  * @param sources what each table was made from, where that is known
  */
 public record BitmapSets(TableInputs files, List<SourceSnapshot> sources) implements Closeable {
+  /** With {@code needsEveryPeriod}, files that the question rules out are given too. */
   public static BitmapSets open(
       Catalogs catalogs,
       List<TableName> tables,
       String bitmaps,
       List<String> by,
       Question question,
+      boolean needsEveryPeriod,
       Merging merging,
       Path spillFolder) {
     List<TableInputs.Entry> entries = new ArrayList<>();
@@ -71,7 +73,8 @@ public record BitmapSets(TableInputs files, List<SourceSnapshot> sources) implem
       files.stream()
           .filter(
               file ->
-                  samples.contains(file)
+                  needsEveryPeriod
+                      || samples.contains(file)
                       || periods.stream()
                           .noneMatch(
                               it ->

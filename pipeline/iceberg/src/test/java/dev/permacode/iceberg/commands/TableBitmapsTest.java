@@ -78,6 +78,32 @@ final class TableBitmapsTest extends TableWorkbench {
   }
 
   @Test
+  void deleteFilesDoNotEmptyAnUngroupedBitmapUnasked() throws Exception {
+    lake.createEvents();
+    lake.addEvents(0, "spring", "ann");
+    List<Object> all = List.of("bitmap", name("coded"), "--since", "all", "--out", name("users"));
+    load().succeeded();
+    cli.run(all).succeeded();
+    TestLake.deleteEqual(lake.table("events"), "uid", "ann");
+    load().succeeded();
+    cli.run(all).failed(1, "--empty");
+    assertThat(count().out()).isEqualTo("1\n");
+    cli.run(all, "--empty", "all").succeeded();
+    assertThat(count().out()).isEqualTo("0\n");
+  }
+
+  @Test
+  void aRequiredDayIsFoundThoughTheQuestionSkipsIt() throws Exception {
+    lake.createEvents();
+    for (int daysAgo = 0; daysAgo < 4; daysAgo++) {
+      lake.addEvents(daysAgo, "spring", "user" + (char) ('a' + daysAgo));
+    }
+    bitmap("--since", "all").succeeded();
+    String days = "ts_day=" + day(3) + ".." + day(0);
+    assertThat(count("--require", days, "--where", "ts_day=" + day(3)).out()).isEqualTo("1\n");
+  }
+
+  @Test
   void bitmapsAreMadeAgainWithAnotherAs() throws Exception {
     lake.createEvents();
     lake.addEvents(0, "Mail", "ann");

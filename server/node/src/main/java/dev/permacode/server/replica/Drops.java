@@ -30,7 +30,9 @@ final class Drops {
     // Until some dictionary takes loads again, the newest catalog can still be put back.
     boolean isFinal = others.stream().anyMatch(Progress::takesLoads);
     List<Dropped> due =
-        topology.dropped().stream().filter(it -> isFinal || !it.wasStopped()).toList();
+        topology.dropped().stream()
+            .filter(it -> isFinal || !it.wasStopped() || isRestoredWhole(it, topology, others))
+            .toList();
     if (due.isEmpty() || (due.equals(cleared) && !nextLook.passed())) {
       return;
     }
@@ -47,6 +49,14 @@ final class Drops {
     nextLook.restart();
   }
 
+  /** A restore that has all of its codes leaves nothing to be saved, and may never take loads. */
+  private static boolean isRestoredWhole(Dropped dropped, Topology topology, List<Progress> all) {
+    return topology.layouts().stream()
+        .filter(it -> it.spec().origin() == dropped.origin())
+        .flatMap(copy -> all.stream().filter(it -> it.dictionary() == copy.spec().id()))
+        .anyMatch(it -> !it.isRestoring() && it.head().size() >= dropped.highestCode());
+  }
+
   /** Why an erasure from a restored dictionary can't be done here yet. */
   static Optional<String> keptOriginalOf(Machine machine, long restored) {
     Topology topology = machine.membership().topology();
@@ -57,7 +67,7 @@ final class Drops {
         .findAny()
         .map(
             _ ->
-                "It has the files of the dropped dictionary that this one was restored from. Those of a stopped one stay until some dictionary takes loads, so resume this one.");
+                "It has the files of the dropped dictionary that this one was restored from. Those of a stopped one stay until this one has all of its codes, or some dictionary takes loads. So let this one catch up, or resume it.");
   }
 
   private static Stream<String> filesOf(Dropped dropped, Collection<String> files) {

@@ -115,7 +115,23 @@ And junk that an `alter` had given up got a second code from a column of bytes, 
 The tester's last find was that macros in mixed case, such as `{{AdvertiserID}}`, got codes in a column of bytes, where 0.6.0 had refused them among text UUIDs. Words between one or two signs on each side are now text too. By our count that makes it 1 digest in 600 million.
 
 Whether the dictionary already has digests was not used, since the order of calls would then decide. In a column of bytes, a cell with a UUID's version is never text, so no real UUID is lost, and `José.Müller123` gets a code.
-A cell whose UUID is held is always that UUID, so no id that an earlier release let in loses its code.
+A cell whose UUID is held is always that UUID, so no id that an earlier release let in loses its code. That holds in [the load's own version](bugs/rerun-gives-a-code-for-a-null.md) too.
+
+### Why two changes from 0.6.0 stay
+
+In a column of bytes, some junk in mixed case now gets a code. In a column of text, 1 raw digest in 200,000 is now invalid. Neither gives an id a second code, and no rule was found that ends either.
+
+0.6.0 called one cell, in one type of column, invalid among UUIDs in text and a UUID among digests. Both changes are that pair of answers becoming one, so a rule of the cell and its type can only move the loss from one user to the other.
+
+| Rule | What it costs |
+|---|---|
+| In bytes, all printable ASCII is invalid | 1 digest in 8 million, where 0.6.0 took nearly all: three in each standard hour, and by default one refuses the load. Junk beyond ASCII would still get codes. |
+| In bytes, all readable UTF-8 is invalid | 1 digest in 200,000, so the second change would reach the column that is its remedy. |
+| Text is judged as bytes are | `NotAvailable(12)` gets a code from CSV and JSON, which is far commoner than raw ids in strings. |
+| A better model of words, with capitals inside them | At 1 digest in 600 million, only about 1 printable cell in 80 can be text. A model could choose those better, but some junk always passes. Not built. |
+| The other rows decide | That is 0.6.0's rule, under which a call of one row lost 1 digest in 3,000. |
+| The dictionary's ids decide | The order of loads then decides, a first load has nothing to go by, and a rerun may differ. |
+| The rule says whether raw digests are expected | It would end both, but only for those who set it. Either default keeps one of the two changes. |
 
 ## Cost
 

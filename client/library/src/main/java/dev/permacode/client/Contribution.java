@@ -15,6 +15,7 @@ import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.values.RowTally;
+import dev.permacode.core.values.ValueKind;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -29,7 +30,9 @@ public final class Contribution implements AutoCloseable {
   private final ShardMap shardMap;
   private final Router router;
   private final WriterRun run;
+  private final Snapshot readIn;
   private final Intake intake;
+  private final boolean mayDoubt;
   private final long rule;
   private volatile long attempt;
   private volatile boolean sealed;
@@ -38,7 +41,7 @@ public final class Contribution implements AutoCloseable {
   private volatile Optional<RowTally> tally = Optional.empty();
 
   /** It is there once codes are fetched. */
-  private volatile Optional<Version> committed = Optional.empty();
+  private volatile Optional<LoadState.Committed> committed = Optional.empty();
 
   Contribution(ShardMap shardMap, Lookups lookups, Spool spool, Ticket ticket, boolean wantCodes) {
     LoadState state = ticket.state(shardMap.spec);
@@ -58,7 +61,9 @@ public final class Contribution implements AutoCloseable {
     long id = shardMap.context.scheduler().randomLong();
     WriterRun.Start start = new WriterRun.Start(id, base.head(), false, wantCodes);
     this.rule = values.rule().id();
-    this.intake = new Snapshot(shardMap, lookups, base, values, ticket.reading()).newIntake(true);
+    this.readIn = new Snapshot(shardMap, lookups, base, values, ticket.reading());
+    this.intake = readIn.newIntake(true);
+    this.mayDoubt = wantCodes && readIn.rule().kind() == ValueKind.UUID;
     this.run = new WriterRun(shardMap, router, spool, start, () -> attempt);
     if (state instanceof LoadState.Committed load) {
       run.onlyLookUpIn(load.version().head());
@@ -85,7 +90,13 @@ public final class Contribution implements AutoCloseable {
   }
 
   public RowStream newStream(Origin origin) {
-    return new RowStream(run.waves, intake, origin, () -> {}, this::unreadCodes);
+    DoubtedRows doubted =
+        mayDoubt ? new DoubtedRows(run.waves.spool, this::committedVersion) : null;
+    return new RowStream(run.waves, intake, origin, () -> {}, this::unreadCodes, doubted);
+  }
+
+  private Snapshot committedVersion() {
+    return readIn.movedOnTo(committed.orElseThrow().lineage());
   }
 
   /** A receipt that only names this contribution. The writer will ask it to deliver. */
@@ -175,7 +186,7 @@ public final class Contribution implements AutoCloseable {
     if (tally.isEmpty() || !(ticket.state(shardMap.spec) instanceof LoadState.Committed load)) {
       throw new IllegalStateException("Codes come only after a delivery and the commit.");
     }
-    committed = Optional.of(load.version());
+    committed = Optional.of(load);
     try {
       return load.values().rule().id() == rule && run.fetchCodes(load);
     } catch (PermacodeException failure) {
@@ -184,7 +195,8 @@ public final class Contribution implements AutoCloseable {
   }
 
   private PermacodeException unreadCodes(PermacodeException cause) {
-    return Load.unfinished(cause, committed.orElseThrow().loadId(), committed);
+    Version version = committed.orElseThrow().version();
+    return Load.unfinished(cause, version.loadId(), Optional.of(version));
   }
 
   /** Frees memory and temporary files, so read the codes first. What was delivered stays so. */

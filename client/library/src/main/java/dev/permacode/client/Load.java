@@ -24,6 +24,7 @@ import dev.permacode.core.security.Identity;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.ValueKind;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -153,7 +154,9 @@ public final class Load implements AutoCloseable {
   }
 
   public RowStream newStream(Origin origin) {
-    return new RowStream(waves, intake, origin, batches::increment, this::unfinished);
+    boolean mayDoubt = rule().kind() == ValueKind.UUID && options.wantCodes() && !committedBefore;
+    DoubtedRows doubted = mayDoubt ? new DoubtedRows(waves.spool, this::committedVersion) : null;
+    return new RowStream(waves, intake, origin, batches::increment, this::unfinished, doubted);
   }
 
   /**

@@ -24,6 +24,10 @@ public final class RowStream {
   private final Runnable onBatch;
   private final UnaryOperator<PermacodeException> unreadCodes;
   private final Intake.Source source;
+
+  /** Null unless the rows are UUIDs, and their codes will be of a later version than read them. */
+  private final @Nullable DoubtedRows doubted;
+
   private final Deque<Chunk> chunks = new ArrayDeque<>();
 
   /** Small batches wait here: shapes are learnt from the first rows, and those must be enough. */
@@ -32,10 +36,11 @@ public final class RowStream {
   private long[] lastCodes = new long[0];
   private long rows;
   private long nulls;
+  private long codesRead;
   private boolean ended;
 
   RowStream(Waves waves, Intake intake, Origin origin) {
-    this(waves, intake, origin, () -> {}, UnaryOperator.identity());
+    this(waves, intake, origin, () -> {}, UnaryOperator.identity(), null);
   }
 
   RowStream(
@@ -43,7 +48,9 @@ public final class RowStream {
       Intake intake,
       Origin origin,
       Runnable onBatch,
-      UnaryOperator<PermacodeException> unreadCodes) {
+      UnaryOperator<PermacodeException> unreadCodes,
+      @Nullable DoubtedRows doubted) {
+    this.doubted = doubted;
     this.waves = waves;
     this.onBatch = onBatch;
     this.unreadCodes = unreadCodes;
@@ -56,9 +63,17 @@ public final class RowStream {
     if (ended) {
       throw new IllegalStateException("The stream has ended.");
     }
+    long before = rows;
     rows += cells.count();
     onBatch.run();
-    Strings batch = source.read(cells);
+    Strings batch =
+        source.read(
+            cells,
+            row -> {
+              if (doubted != null) {
+                doubted.noteInvalid(before, cells, row);
+              }
+            });
     nulls += batch.nullCount();
     if (gathered.count() == 0 && batch.count() >= Strings.STRIDE) {
       waves.add(batch, chunks);
@@ -75,6 +90,9 @@ public final class RowStream {
   public void end() {
     waves.add(gathered, chunks);
     gathered = new Strings();
+    if (doubted != null) {
+      doubted.closePage();
+    }
     if (!chunks.isEmpty()) {
       chunks.getLast().endStream();
     }
@@ -94,7 +112,10 @@ public final class RowStream {
     return nulls - invalid();
   }
 
-  /** The rows that are not of the dictionary's kind. Like the nulls, they get no code. */
+  /**
+   * The rows that are not of the dictionary's kind. Like the nulls, they get no code, except for 16
+   * bytes whose UUID was added while they were being loaded.
+   */
   public long invalid() {
     return source.invalid();
   }
@@ -148,10 +169,17 @@ public final class RowStream {
     int count = Math.min(most, chunk.readable());
     long[] codes = lastCodes.length == count ? lastCodes : new long[count];
     try {
+      if (doubted != null) {
+        doubted.lookUpBefore(codesRead + count);
+      }
       chunk.read(codes);
     } catch (PermacodeException failure) {
       throw unreadCodes.apply(failure);
     }
+    if (doubted != null) {
+      doubted.fillIn(codesRead, codes);
+    }
+    codesRead += count;
     if (chunk.readable() == 0) {
       chunks.remove();
     }

@@ -27,6 +27,7 @@ import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Path;
@@ -362,6 +363,36 @@ class RuleTest {
     users.alterExactly(rule -> rule.withKind(ValueKind.BYTES));
     users.load(of(likeText));
     assertRefused(() -> users.alter(ValueKind.UUID), "ABCDEFGHIJKLMNOP", likeText);
+  }
+
+  @Test
+  void everyRunGivesJunkTheCodeOfAUuidThatItsOwnLoadAdds() {
+    Dictionary users = create(UUIDS.withMaxInvalid(Fraction.parse("90%")));
+    Strings cells = ids(0, 10_000, row -> row % 2 == 0 ? lower(row) : "junk(%010d)".formatted(row));
+    List<Integer> alsoUuids = List.of(1, 2047, 2049, 4097, 9999);
+    alsoUuids.forEach(row -> cells.add(Uuids.ofRaw(Cells.of(cells, row))));
+
+    Codes first = users.load("hour", cells).codes();
+
+    assertThat(IntStream.range(0, 10_000).filter(row -> row % 2 == 1 && first.has(row)).boxed())
+        .isEqualTo(alsoUuids);
+    assertThat(first.array()).isEqualTo(users.load("hour", cells).codes().array());
+  }
+
+  @Test
+  void soDoesACrewWithOneThatAnotherLoadAddsMeanwhile() {
+    Dictionary users = create(UUIDS.withMaxInvalid(Fraction.parse("90%")));
+    try (Load load = users.begin(LoadOptions.defaults());
+        Contribution member = users.contribute(load.ticket(), true)) {
+      RowStream rows = member.newStream();
+      rows.add(of(lower(1), "NotAvailable(12)"));
+      fill(rows, of("NotAvailable(34)"));
+      users.load(of(Uuids.ofRaw("NotAvailable(34)")));
+      load.commit(crewOf(member));
+
+      assertThat(member.fetchCodes(load.ticket())).isTrue();
+      assertThat(rows.nextCodes(3).array()).containsExactly(2, Codes.NONE, 1);
+    }
   }
 
   @Test

@@ -37,7 +37,7 @@ public final class Waves implements AutoCloseable {
   /** What a piece takes on the heap besides its strings and codes. */
   private static final int BYTES_PER_PIECE = 256;
 
-  final Spool spool;
+  public final Spool spool;
   volatile Runnable beforeLargeFirstWave = () -> {};
   private final ShardMap shardMap;
   private final Scheduler scheduler;

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,11 +128,17 @@ public final class Intake {
 
     /** The next cells' values. They are the same list if none differs. */
     public Strings read(Strings cells) {
+      return read(cells, row -> {});
+    }
+
+    /** The same, and tells of each invalid row by its index in these cells. */
+    public Strings read(Strings cells, IntConsumer onInvalid) {
       Strings values =
           reader.values(
               cells,
               row -> {
                 invalid++;
+                onInvalid.accept(row);
                 countInvalid(rowOf(cells, row));
                 origin.invalid(rows + row, Cells.of(cells, row));
               });

@@ -18,7 +18,6 @@ public final class LeaseNotes {
   private final WitnessStore witness;
   private final WitnessStore folder;
   private final Scheduler scheduler;
-  private volatile boolean hasFoundTheWitness;
 
   LeaseNotes(WitnessStore witness, Scheduler scheduler) {
     this.witness = witness;
@@ -28,11 +27,10 @@ public final class LeaseNotes {
 
   /** The holder's leases must run from before this call. */
   public void add(long holder) {
-    // A note must not make the folder of a witness that is not mounted.
-    if (!hasFoundTheWitness && !witness.exists()) {
+    // A note must not make the folder of a witness that has gone, which would pass for a new one.
+    if (!witness.exists()) {
       throw PermacodeException.unavailable("The witness " + witness + " is not there.");
     }
-    hasFoundTheWitness = true;
     String name = "%016x-%016x.lease".formatted(holder, scheduler.randomLong());
     try {
       folder.create(name, new byte[0]);

@@ -3,6 +3,7 @@ package dev.permacode.server.witness;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.store.Audience;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.SwapFile;
 import java.io.IOException;
@@ -45,7 +46,8 @@ public final class LocationStore implements WitnessStore {
   @Override
   public boolean exists() {
     try {
-      return (folder.isFolder() || folder.mayBeAnEmptyFolder()) && !isUnmounted.getAsBoolean();
+      // A bucket's prefix needs no making, and each note of a lease would pay for the requests.
+      return !(folder instanceof LocalFile) || (folder.isFolder() && !isUnmounted.getAsBoolean());
     } catch (IOException e) {
       throw failure("list", e);
     }

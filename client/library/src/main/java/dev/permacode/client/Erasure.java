@@ -37,11 +37,21 @@ public final class Erasure {
   private static final Duration PATIENCE_PER_BYTE = Duration.ofNanos(400);
 
   private final ShardMap shardMap;
-  private final Head version;
+  private final long version;
+
+  /** The erasure whose bytes {@link #awaitGone} waits for, with all earlier ones'. */
+  private final Optional<Head> awaited;
+
   private final int count;
   private final Optional<Instant> purgeBy;
 
-  private Erasure(ShardMap shardMap, Head version, int count, Optional<Instant> purgeBy) {
+  private Erasure(
+      ShardMap shardMap,
+      long version,
+      Optional<Head> awaited,
+      int count,
+      Optional<Instant> purgeBy) {
+    this.awaited = awaited;
     this.purgeBy = purgeBy;
     this.shardMap = shardMap;
     this.version = version;
@@ -49,7 +59,12 @@ public final class Erasure {
   }
 
   static Erasure ofNothing(ShardMap shardMap, Head version) {
-    return new Erasure(shardMap, version, 0, Optional.empty());
+    return new Erasure(shardMap, version.version(), Optional.empty(), 0, Optional.empty());
+  }
+
+  /** An erasure that found nothing in that version, and only waits for this earlier one. */
+  Erasure awaitedAfterNothingIn(Head foundIn) {
+    return new Erasure(shardMap, foundIn.version(), awaited, 0, Optional.empty());
   }
 
   static Erasure commit(ShardMap shardMap, CatalogRequest.Erase request) {
@@ -58,15 +73,16 @@ public final class Erasure {
     long within = request.purgeWithinMillis();
     return new Erasure(
         shardMap,
-        done.version().head(),
+        done.version().version(),
+        Optional.of(done.version().head()),
         request.positions().length,
         Optional.of(Instant.ofEpochMilli(done.version().timeMillis() + within))
             .filter(it -> within > 0));
   }
 
-  /** The version that it is. If it has no strings, the one in which none was found. */
+  /** The version that it is. If it needed none, the one in which no string was found. */
   public long version() {
-    return version.version();
+    return version;
   }
 
   /** How many distinct strings it has, with any that were erased before. */
@@ -85,9 +101,10 @@ public final class Erasure {
   }
 
   /**
-   * Returns once no node that can be reached has their bytes in a file, and names the others. Those
-   * catch up when they return. Fails with {@code OUTCOME_UNKNOWN} if a node answers and gets no
-   * further. It is only for an erasure with no {@link #purgeBy}.
+   * Returns once no node that can be reached has their bytes in a file, or those of an earlier
+   * erasure, and names the others. Those catch up when they return. Fails with {@code
+   * OUTCOME_UNKNOWN} if a node answers and gets no further. It is only for an erasure with no
+   * {@link #purgeBy}.
    */
   public List<Address> awaitGone() {
     if (purgeBy.isPresent()) {
@@ -100,7 +117,7 @@ public final class Erasure {
   }
 
   private List<Address> await(boolean gone) {
-    if (count == 0) {
+    if (awaited.isEmpty() || (count == 0 && !gone)) {
       return List.of();
     }
     try {
@@ -115,7 +132,7 @@ public final class Erasure {
       throw new PermacodeException(
           Kind.OUTCOME_UNKNOWN,
           "The erasure is committed, as version %d, but not finished. %s Run it again to wait for it."
-              .formatted(version(), e.getMessage()),
+              .formatted(awaited.get().version(), e.getMessage()),
           e);
     }
   }
@@ -176,7 +193,8 @@ public final class Erasure {
   private @Nullable Reply ask(Member node) {
     try {
       Call<?> call =
-          shardMap.call(node.id(), new NodeRequest.CheckErased(shardMap.spec.id(), version));
+          shardMap.call(
+              node.id(), new NodeRequest.CheckErased(shardMap.spec.id(), awaited.orElseThrow()));
       if (!shardMap.context.scheduler().await(call.future(), SILENCE)) {
         call.cancel();
         shardMap.call(node.id(), new NodeRequest.Probe()).await(PROBE_PATIENCE);

@@ -38,7 +38,7 @@ final class ErasureMaker {
             new CatalogRequest.Latest(
                 shardMap.spec.id(), false, CatalogRequest.Latest.FOR_A_CHANGE, ""));
     if (distinct.length == 0 && absent.length == 0) {
-      return Erasure.ofNothing(shardMap, head);
+      return eraseNothing(head, now, purgeWithin);
     }
     if (!now.lineage().contains(head)) {
       throw head.notInThisHistory();
@@ -51,6 +51,21 @@ final class ErasureMaker {
         lookups
             .toErase(now.lineage(), distinct)
             .with(LongStream.of(absent).sorted().distinct().toArray(), purgeWithin));
+  }
+
+  /** It still takes along the bytes that wait, as they can from format 6 on. */
+  private Erasure eraseNothing(Head foundIn, Reply.Versions now, Duration purgeWithin) {
+    if (now.lastErasure() > 0 && shardMap.topology().level() < 6) {
+      shardMap.refetch();
+    }
+    if (now.lastErasure() <= 0 || shardMap.topology().level() < 6) {
+      return Erasure.ofNothing(shardMap, foundIn);
+    }
+    Head newest = now.lineage().head();
+    CatalogRequest.Erase none =
+        new CatalogRequest.Erase(shardMap.spec.id(), newest, new int[0], new long[0], "");
+    Erasure last = Erasure.commit(shardMap, none.with(new long[0], purgeWithin));
+    return last.version() > newest.version() ? last : last.awaitedAfterNothingIn(foundIn);
   }
 
   private void refuseStrays(Snapshot newest, long[] distinct) {

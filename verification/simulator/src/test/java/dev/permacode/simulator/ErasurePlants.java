@@ -78,7 +78,12 @@ final class ErasurePlants {
               new Edit(
                   "server.leader.EraseRequests",
                   "long id = list.digest() | 1;",
-                  "long id = Digests.fold(0, list.codes()) | 1;")),
+                  "long id = Digests.fold(0, list.codes()) | 1;"),
+              new Edit("server.leader.EraseRequests", "!hastens && earlier", "earlier")),
+          new Plant(
+              "an erasure that finds nothing leaves the bytes that wait",
+              "test PurgeDeadlinesTest aShorterTermHastensAllThatWaitThoughItFindsNothing",
+              new Edit("server.leader.EraseRequests", "> request.purgeWithinMillis()", "< 0")),
           new Plant(
               "a lease never ends",
               "test LostErasuresTest aStandbyHidesItsOriginalsErasureWithinALease",

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Erasures whose bytes may stay until a deadline. A purge starts half way to one as near as these.
@@ -113,6 +115,34 @@ class PurgeDeadlinesTest extends OperatedCluster {
 
     assertThat(packs()).isEqualTo(purged);
     assertThat(status().purgeByMillis()).isBetween(deadline - 1000, deadline);
+    pass(Duration.ofMinutes(1));
+    assertThat(isOnAnyDisk(BOB)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ANN, "nobody"})
+  void aPlainErasureRemovesAllThatWaitThoughItRepeatsOneOrFindsNothing(String value) {
+    erase(ANN);
+    for (String waiting : List.of(BOB, CY)) {
+      eraseWithin(TERM, waiting);
+      assertThat(isOnAnyDisk(waiting)).isTrue();
+
+      erase(value);
+
+      assertThat(isOnAnyDisk(waiting)).isFalse();
+      long version = status().version();
+      assertThat(eraseWithin(Duration.ZERO, value).version()).isEqualTo(version);
+      assertThat(eraseWithin(TERM, "nobody").purgeBy()).isEmpty();
+      assertThat(status().version()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void aShorterTermHastensAllThatWaitThoughItFindsNothing() {
+    eraseWithin(TERM, BOB);
+
+    assertThat(eraseWithin(Duration.ofMinutes(1), "nobody").purgeBy()).isPresent();
+
     pass(Duration.ofMinutes(1));
     assertThat(isOnAnyDisk(BOB)).isFalse();
   }

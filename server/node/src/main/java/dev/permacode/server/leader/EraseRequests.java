@@ -15,14 +15,15 @@ import dev.permacode.server.catalog.ErasedIds;
 import dev.permacode.server.witness.ErasureFiles;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
 /** Carries out an admin's erasure: first its list in the witness, and then its version. */
 final class EraseRequests {
-  /** How often {@link #idOf} may have passed on to another id. */
-  private static final int MOST_IDS_OF_A_LIST = 64;
+  /** How often {@link #idOf} may have passed on to another id, as a daily job can make it do. */
+  private static final int MOST_IDS_OF_A_LIST = 1 << 16;
 
   /** The lists that a request is carrying out, in its credential's name. */
   final Set<Long> beingErased = ConcurrentHashMap.newKeySet();
@@ -49,7 +50,10 @@ final class EraseRequests {
     this.erasing = new SharedWork<>(office.scheduler);
   }
 
-  /** Returns once it is committed. */
+  /**
+   * Returns once it is committed. One of no values is answered with the last erasure, unless that
+   * has a longer term.
+   */
   LoadState erase(CatalogRequest.Erase request) {
     refuseUnlessErasable(request);
     long within = request.purgeWithinMillis();
@@ -70,11 +74,20 @@ final class EraseRequests {
 
   private LoadState erase(CatalogRequest.Erase request, ErasedPlaces unnamed) {
     long dictionary = request.dictionary();
+    Optional<ErasedPlaces> last = catalog.erasedBy(dictionary, catalog.lastErasureList(dictionary));
+    boolean hastens =
+        last.flatMap(ErasedPlaces::term)
+            .filter(it -> it.withinMillis() > request.purgeWithinMillis())
+            .isPresent();
+    if (request.positions().length + request.absent().length == 0 && last.isPresent() && !hastens) {
+      String loadId = catalog.version(dictionary, catalog.lastErasure(dictionary)).loadId();
+      return catalog.committed(dictionary, loadId).orElseThrow();
+    }
     ErasureList list =
         new ListedStrings(office, pulses, dictionary, request.at())
             .listOf(unnamed)
             .withAbsent(request.absent());
-    ErasedPlaces places = unnamed.ofList(idOf(dictionary, list, unnamed));
+    ErasedPlaces places = unnamed.ofList(idOf(dictionary, list, unnamed, hastens));
     if (catalog.erasedBy(dictionary, places.list()).isEmpty()) {
       ShardRoom.requireRoomToErase(catalog.topology(), dictionary, pulses);
     }
@@ -136,18 +149,22 @@ final class EraseRequests {
   }
 
   /**
-   * Its digest, unless another history's like list was committed here before all of its codes were
-   * given.
+   * A list's ids are a series that starts with its digest. It repeats the last erasure of these
+   * places, unless it {@code hastens} bytes that wait, which takes a new version. Another history's
+   * like list may have been committed here before all of its codes were given, and is passed over.
    */
-  private long idOf(long dictionary, ErasureList list, ErasedPlaces places) {
+  private long idOf(long dictionary, ErasureList list, ErasedPlaces places, boolean hastens) {
+    OptionalLong repeated = OptionalLong.empty();
     long id = list.digest() | 1;
-    while (catalog
-        .erasedBy(dictionary, id)
-        .filter(it -> it.digest() != places.digest())
-        .isPresent()) {
+    for (Optional<ErasedPlaces> earlier = catalog.erasedBy(dictionary, id);
+        earlier.isPresent();
+        earlier = catalog.erasedBy(dictionary, id)) {
+      if (!hastens && earlier.get().digest() == places.digest()) {
+        repeated = OptionalLong.of(id);
+      }
       id = Digests.mix(id) | 1;
     }
-    return id;
+    return repeated.orElse(id);
   }
 
   LoadState commit(long dictionary, Head at, ErasedPlaces places, String credential) {

@@ -208,6 +208,19 @@ final class Resumptions {
     return Reply.Resumed.as(newest(spec, catalog.state(spec.id()).lastWhole().orElse(head)));
   }
 
+  /**
+   * An import stores each value as the rule reads it. Under another rule than its code was given
+   * by, that may be a spelling which the list of its erasure misses.
+   */
+  void refuseImportUnderOldRule(
+      DictionarySpec spec, Incarnations elsewhere, List<AlteredRule> witnessed) {
+    List<AlteredRule> lost = lostRules(spec.id(), elsewhere, witnessed);
+    AlteredRule present = catalog.alteredRule(spec.id());
+    if (!lost.isEmpty() && lost.stream().noneMatch(it -> it.options().equals(present.options()))) {
+      throw LostHistory.importRefusal(spec.name(), lost, present);
+    }
+  }
+
   /** All at once, since one alter can bring back only one. None if it has that one now. */
   private List<AlteredRule> lostRules(
       long dictionary, Incarnations elsewhere, List<AlteredRule> witnessed) {

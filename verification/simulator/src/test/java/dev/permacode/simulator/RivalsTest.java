@@ -11,6 +11,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
@@ -199,6 +200,32 @@ class RivalsTest extends OperatedCluster {
     assertThat(loadIntoTheRestore("date")).isEqualTo(4);
     assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("Another cluster"));
     assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
+  }
+
+  @Test
+  void aRestoreImportsOnlyUnderItsOriginalsRule() {
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
+
+    assertThat(scene.finish(standby.start(it -> importPair(it, IDS, "banana", 2))).exceptionNow())
+        .hasMessageContainingAll("lacks an alter", "--max-new 5");
+
+    standby.call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
+    standby.call(it -> importPair(it, IDS, "banana", 2));
+    standby.call(it -> it.resume(IDS));
+    assertThat(loadIntoTheRestore("banana")).isEqualTo(2);
+  }
+
+  @Test
+  void aHeldOriginalThatFindsNoRecordVouchesForNothing() {
+    run(it -> it.hold(IDS));
+    standby.call(it -> it.resume(IDS, 2));
+    standby.call(it -> it.resume(IDS));
+    loadIntoTheRestore("cherry");
+
+    cluster.witness.setHealth(Health.UNMOUNTED);
+
+    assertThat(failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).latest())).contains("witness");
+    failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).at(2).erase(new Codes(new long[0])));
   }
 
   private void addUnreadableRecordOf(String owner) {

@@ -64,6 +64,15 @@ final class WitnessPlants {
               "test RivalsTest itsDropTellsOfNoCodeThatItNeverConfirmed",
               new Edit("server.catalog.CommandEffects", "noted == null ||", "true ||")),
           new Plant(
+              "a missing record tells of no takeover",
+              "test RivalsTest aHeldOriginalThatFindsNoRecordVouchesForNothing",
+              new Edit(
+                  ROUND, "return own.mark().isPresent()", "return own.mark().isEmpty() || true")),
+          new Plant(
+              "a restore imports under a rule that its original has left",
+              "test RivalsTest aRestoreImportsOnlyUnderItsOriginalsRule",
+              new Edit("server.leader.Resumptions", "!lost.isEmpty() &&", "false &&")),
+          new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
               new Edit(

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,7 +54,11 @@ final class WitnessKeeper {
   private static final Duration SLOWEST_ROUND = Duration.ofSeconds(25);
 
   /** How the round that served the requests up to this one ended. */
-  private record Outcome(long request, WitnessState state, String trouble) {}
+  private record Outcome(long request, WitnessState state, String trouble) {
+    boolean hasVouchedSince(long earlier) {
+      return request >= earlier && state == WitnessState.UP;
+    }
+  }
 
   private final Office office;
   private final Catalog catalog;
@@ -343,7 +346,7 @@ final class WitnessKeeper {
     if (hangs()) {
       throw whyLoadsWait();
     }
-    CompletableFuture<Set<List<Object>>> read = office.scheduler.fork(round::readEvictions);
+    CompletableFuture<Boolean> read = office.scheduler.fork(round::readsNoNews);
     if (!office.scheduler.await(read, PATIENCE.plus(slack)) || read.isCompletedExceptionally()) {
       // A round shows whether the store hangs, so that no more reads pile up.
       requests.incrementAndGet();
@@ -351,10 +354,10 @@ final class WitnessKeeper {
       throw PermacodeException.unavailable(
           "The witness %s doesn't answer, so it is unknown whether another cluster has taken the dictionary over."
               .formatted(witness));
-    } else if (!round.hasHeeded(read.resultNow())) {
+    } else if (!read.resultNow()) {
       wantsAllRead.set(true);
-      requests.incrementAndGet();
-      require(() -> round.hasHeeded(read.resultNow()));
+      long request = requests.incrementAndGet();
+      require(() -> last.hasVouchedSince(request));
     }
   }
 

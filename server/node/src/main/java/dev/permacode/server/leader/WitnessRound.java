@@ -168,13 +168,17 @@ final class WitnessRound {
             + ". Pause its loads.");
   }
 
-  /** Any task may call this. It writes nothing, and so keeps no other cluster from evicting. */
-  Set<List<Object>> readEvictions() {
-    return evictionsIn(witness.files().readRecord(office.consensus.identity()));
-  }
-
-  boolean hasHeeded(Set<List<Object>> evictions) {
-    return heeded.containsAll(evictions);
+  /**
+   * Whether the record is there, and has no eviction that a round has yet to heed. Any task may
+   * call this. It writes nothing, and so keeps no other cluster from evicting.
+   */
+  boolean readsNoNews() {
+    ClusterRecord own = witness.files().readRecord(office.consensus.identity());
+    // Other clusters may have the right folder mounted, so a missing record shows nothing.
+    return own.mark().isPresent()
+        && own.record().label() == catalog.witness()
+        && !own.mayBeARefill()
+        && heeded.containsAll(evictionsIn(own));
   }
 
   private static Set<List<Object>> evictionsIn(ClusterRecord own) {

@@ -23,12 +23,18 @@ public final class Tidings {
     this.erasures = erasures;
   }
 
-  /** A node that has yet to learn its cluster's name there gives 0, and goes by all entries. */
+  /**
+   * A node that has yet to learn its cluster's name there gives 0, and goes by all entries. So does
+   * a cluster that has moved, until it has written. After that a relative's record may be an old
+   * one.
+   */
   public static Tidings read(WitnessFiles files, ErasureFiles erasures, long cluster) {
     ErasureFiles.Listing lists = erasures.list();
     WitnessFiles.Contents all = files.read(cluster, 0);
     Map<String, WitnessEntry> entries =
-        all.entries().isEmpty() ? files.readStrangers(all).entries() : all.entries();
+        all.entries().isEmpty() && !all.hasHadARecord()
+            ? files.readStrangers(all).entries()
+            : all.entries();
     List<Reached> records = new ArrayList<>();
     for (WitnessEntry entry : entries.values()) {
       Set<Long> present =

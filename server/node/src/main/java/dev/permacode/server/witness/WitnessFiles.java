@@ -71,6 +71,11 @@ public final class WitnessFiles {
           && damaged.stream().noneMatch(name -> clusterOf(name) == cluster);
     }
 
+    /** By its label or its marker, if the record itself has gone. */
+    boolean hasHadARecord() {
+      return listing.stream().anyMatch(name -> clusterOf(name) == cluster);
+    }
+
     /** All that the entries say. */
     public List<Reached> reached() {
       return reachedIn(entries.values());

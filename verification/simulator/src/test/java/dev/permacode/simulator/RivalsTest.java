@@ -8,6 +8,8 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
@@ -19,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,16 +206,24 @@ class RivalsTest extends OperatedCluster {
   }
 
   @Test
-  void aRestoreImportsOnlyUnderItsOriginalsRule() {
-    call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
+  void aRestoreImportsOnlyUnderItsOriginalsKind() {
+    UnaryOperator<Rule> toIntegers =
+        rule -> rule.withKind(ValueKind.INTEGER).withNulls(List.of("apple", "banana"));
+    call(it -> it.dictionary(IDS).alter(toIntegers));
+    assertThat(load(IDS, "007")).isEqualTo(3);
+    erase("007");
 
-    assertThat(scene.finish(standby.start(it -> importPair(it, IDS, "banana", 2))).exceptionNow())
-        .hasMessageContainingAll("lacks an alter", "--max-new 5");
+    assertThat(scene.finish(standby.start(it -> importPair(it, IDS, "007", 3))).exceptionNow())
+        .hasMessageContainingAll("lacks an alter", "--as integer");
 
-    standby.call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));
-    standby.call(it -> importPair(it, IDS, "banana", 2));
+    standby.call(it -> it.dictionary(IDS).alter(toIntegers));
+    standby.call(it -> importPair(it, IDS, "007", 3));
     standby.call(it -> it.resume(IDS));
-    assertThat(loadIntoTheRestore("banana")).isEqualTo(2);
+    assertThat(
+            standby
+                .call(it -> it.dictionary(IDS).latest().decode(new Codes(new long[] {3})))
+                .isNull(0))
+        .isTrue();
   }
 
   @Test

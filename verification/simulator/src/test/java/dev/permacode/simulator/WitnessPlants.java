@@ -69,8 +69,8 @@ final class WitnessPlants {
               new Edit(
                   ROUND, "return own.mark().isPresent()", "return own.mark().isEmpty() || true")),
           new Plant(
-              "a restore imports under a rule that its original has left",
-              "test RivalsTest aRestoreImportsOnlyUnderItsOriginalsRule",
+              "a restore imports under a kind that its original has left",
+              "test RivalsTest aRestoreImportsOnlyUnderItsOriginalsKind",
               new Edit("server.leader.Resumptions", "!lost.isEmpty() &&", "false &&")),
           new Plant(
               "an entry forgets what another dictionary has lost",

@@ -213,8 +213,10 @@ class RivalsTest extends OperatedCluster {
     assertThat(load(IDS, "007")).isEqualTo(3);
     erase("007");
 
-    assertThat(scene.finish(standby.start(it -> importPair(it, IDS, "007", 3))).exceptionNow())
-        .hasMessageContainingAll("lacks an alter", "--as integer");
+    assertThat(scene.finish(standby.start(it -> importPair(it, IDS, "007", 3))))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContainingAll("lacks an alter", "--as integer");
 
     standby.call(it -> it.dictionary(IDS).alter(toIntegers));
     standby.call(it -> importPair(it, IDS, "007", 3));

@@ -72,7 +72,7 @@ class MirrorPlantsTest {
               "idOf(MAIN_BRANCH).equals(step.summary().get(FORK))",
               "step.summary().containsKey(FORK)",
               "rows",
-              2),
+              86),
           new Bug(
               "a staged step's wider bound is forgotten",
               "Mirror",
@@ -198,7 +198,7 @@ class MirrorPlantsTest {
               "pathsOf(now.deleteManifests(io))",
               "pathsOf(then.deleteManifests(io))",
               "rows",
-              0),
+              1),
           new Bug(
               "additions hide an erasure",
               "MirroredTable",

@@ -121,12 +121,17 @@ final class AssignCall {
 
   /** Without a load's advice to run it again, since no caller has all of its rows. */
   static String reasonOf(Throwable failure) {
-    if (!(failure instanceof PermacodeException known)) {
-      return failure + ".";
-    }
-    Throwable cause = known.getCause();
-    return known.kind() == Kind.OUTCOME_UNKNOWN && cause != null
-        ? reasonOf(cause)
-        : known.getMessage();
+    Throwable first = firstCauseOf(failure);
+    return first instanceof PermacodeException known ? known.getMessage() : first + ".";
+  }
+
+  /** What went wrong before the outcome became unknown. Any other failure is its own cause. */
+  static Throwable firstCauseOf(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof PermacodeException known
+            && known.kind() == Kind.OUTCOME_UNKNOWN
+            && cause != null
+        ? firstCauseOf(cause)
+        : failure;
   }
 }

@@ -17,7 +17,9 @@ import dev.permacode.core.values.Reading;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -186,11 +188,11 @@ final class JoinerLink {
       }
       Try tried = new Try(opened, joiner.getAsInt());
       tried.ask(calls, deadline);
-      calls = tried.unsettled;
+      calls = List.copyOf(tried.unsettled.keySet());
       if (calls.isEmpty()) {
         return;
       } else if (deadline.passed()) {
-        calls.forEach(call -> call.fail(tried.trouble));
+        tried.unsettled.forEach(AssignCall::fail);
         return;
       }
       scheduler.sleep(scheduler.randomUpTo(PAUSE_BEFORE_A_RETRY).plus(PAUSE_BEFORE_A_RETRY));
@@ -206,11 +208,11 @@ final class JoinerLink {
     private final ShardMap shardMap;
     private final JoinerChoice choice;
     private final int node;
-    final List<AssignCall> unsettled = new ArrayList<>();
+
+    /** Each with its own trouble, which may quote its rows. */
+    final Map<AssignCall, PermacodeException> unsettled = new LinkedHashMap<>();
+
     boolean wasTurnedAway;
-    PermacodeException trouble =
-        PermacodeException.unavailable(
-            "The node that joins this dictionary's calls has no room for more. Send fewer, or raise the nodes' --memory.");
 
     Try(Opened opened, int node) {
       this.shardMap = opened.shardMap;
@@ -235,8 +237,7 @@ final class JoinerLink {
         reply = choice.ask(node, request, deadline.left().plus(TO_HEAR_OF_A_TIMEOUT));
       } catch (PermacodeException lost) {
         calls.forEach(AssignCall::noteLostTry);
-        unsettled.addAll(calls);
-        trouble = lost;
+        leaveUnsettled(calls, lost);
         return;
       }
       if (reply instanceof AssignedCalls answer) {
@@ -251,15 +252,21 @@ final class JoinerLink {
 
     private void retryElsewhere(List<AssignCall> calls, Reply.Failure failure) {
       choice.noteFailed(node);
-      unsettled.addAll(calls);
-      trouble = PermacodeException.unavailable(failure.message());
+      leaveUnsettled(calls, PermacodeException.unavailable(failure.message()));
+    }
+
+    private void leaveUnsettled(List<AssignCall> calls, PermacodeException trouble) {
+      calls.forEach(call -> unsettled.put(call, trouble));
     }
 
     private void settle(List<AssignCall> calls, AssignedCalls answer) {
       if (answer.isBusy()) {
         wasTurnedAway = true;
         noteTurnedAway(calls);
-        unsettled.addAll(calls);
+        leaveUnsettled(
+            calls,
+            PermacodeException.unavailable(
+                "The node that joins this dictionary's calls has no room for more. Send fewer, or raise the nodes' --memory."));
         return;
       } else if (answer.revision() > shardMap.topology().revision()) {
         shardMap.refreshSoon();

@@ -228,7 +228,8 @@ final class SharedLoads {
         commit(load, joined);
       }
       return Optional.empty();
-    } catch (RuntimeException | Error failure) {
+    } catch (RuntimeException | Error thrown) {
+      Throwable failure = refusalBehind(thrown, joined).orElse(thrown);
       Kind kind = failure instanceof PermacodeException known ? known.kind() : Kind.OUTCOME_UNKNOWN;
       if (kind == Kind.OUTCOME_UNKNOWN) {
         fail(joined, AssignCall.outcomeUnknown(failure));
@@ -248,6 +249,21 @@ final class SharedLoads {
       }
       return Optional.empty();
     }
+  }
+
+  /**
+   * A refused load that could not withdraw has an unknown outcome. Its words are still about some
+   * call's rows, so it is split like any other refused load.
+   */
+  private static Optional<Throwable> refusalBehind(Throwable failure, List<AssignCall> calls) {
+    if (failure instanceof PermacodeException known
+        && known.kind() == Kind.OUTCOME_UNKNOWN
+        && AssignCall.firstCauseOf(known) instanceof PermacodeException first
+        && first.kind() == Kind.INVALID) {
+      calls.forEach(AssignCall::noteLostTry);
+      return Optional.of(first);
+    }
+    return Optional.empty();
   }
 
   /**

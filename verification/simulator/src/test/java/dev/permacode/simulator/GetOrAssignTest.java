@@ -12,6 +12,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Wiretap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -132,11 +133,35 @@ class GetOrAssignTest extends ScriptedCluster {
   }
 
   @Test
+  void soIsOneThatCouldNotWithdraw() {
+    client.call(_ -> ids.alter(it -> it.withMaxNew(10)));
+    loseWithdrawals();
+    var answers = afterWaitingTogether(List.of(numbers(10, 21), numbers(30, 38), numbers(40, 48)));
+    assertThat(refusal(answers.get(0), Kind.OUTCOME_UNKNOWN)).contains("would add 11 strings");
+    assertThat(answers.subList(1, 3)).allSatisfy(answer -> assertThat(answer).isCompleted());
+    assertThat(latest().size()).isEqualTo(16);
+  }
+
+  private void loseWithdrawals() {
+    cluster.network.setDetainer(
+        (request, isReply, _) -> isReply && Wiretap.kindOf(request).equals("Withdraw"));
+  }
+
+  @Test
   void ofTwoCallsWithRivalSpellingsTheFirstIsLetIn() {
     String id = "3f2b8c1e-9d4a-4c7b-8e5f-0a1b2c3d4e5f";
     var answers = afterWaitingTogether(List.of(List.of(id), List.of(id.toUpperCase(Locale.ROOT))));
     assertThat(answers.get(0)).isCompletedWithValueMatching(it -> it.codes().get(0) == 1);
     assertThat(refusal(answers.get(1), Kind.INVALID)).contains("index 0", "two codes");
+  }
+
+  @Test
+  void soIsItIfTheirLoadCouldNotWithdraw() {
+    String id = "3f2b8c1e-9d4a-4c7b-8e5f-0a1b2c3d4e5f";
+    loseWithdrawals();
+    var answers = afterWaitingTogether(List.of(List.of(id), List.of(id.toUpperCase(Locale.ROOT))));
+    assertThat(answers.get(0)).isCompletedWithValueMatching(it -> it.codes().get(0) == 1);
+    assertThat(refusal(answers.get(1), Kind.INVALID, Kind.OUTCOME_UNKNOWN)).contains("index 0");
   }
 
   @Test

@@ -16,6 +16,10 @@ final class JoinerPlants {
               "test GetOrAssignTest ofTwoCallsWithRivalSpellingsTheFirstIsLetIn",
               new Edit("client.SharedLoads", "joined.size() > 1", "false")),
           new Plant(
+              "a refused load that could not withdraw gives its words to other calls",
+              "test GetOrAssignTest soIsOneThatCouldNotWithdraw",
+              new Edit("client.SharedLoads", "first.kind() == Kind.INVALID", "false")),
+          new Plant(
               "a call whose answer was lost is told that it committed nothing",
               "test JoinerTest afterALostAnswerNoFailureSaysThatNothingWasCommitted",
               new Edit("client.JoinerLink", "calls.forEach(AssignCall::noteLostTry);", "")),

@@ -305,6 +305,35 @@ class JoinerTest extends ScriptedCluster {
   }
 
   @Test
+  void callsThatTimeOutTogetherEachHearOfTheirOwnTrouble() {
+    Producer producer = new Producer();
+    cluster.hosts().forEach(it -> cluster.network.garbleRepliesOf(it.name(), JoinerTest::failEach));
+    List<Strings> calls = List.of(Strings.of(fresh(1)), Strings.of(fresh(1)));
+    answers.addAll(
+        producer.client.call(
+            _ -> calls.stream().map(producer.dictionary::getOrAssignAsync).toList()));
+
+    assertThat(answers.stream().map(it -> scene.finish(it).exceptionNow().getMessage()))
+        .containsExactly("About call 0.", "About call 1.");
+  }
+
+  private static byte[] failEach(byte[] reply) {
+    try {
+      if (Codec.decode(Reply.class, reply) instanceof AssignedCalls calls) {
+        List<AssignedCalls.Outcome> outcomes =
+            IntStream.range(0, calls.outcomes().size())
+                .mapToObj(index -> new Reply.Failure(Kind.UNAVAILABLE, "About call " + index + "."))
+                .<AssignedCalls.Outcome>map(AssignedCalls.Failed::new)
+                .toList();
+        return Codec.encode(Reply.class, new AssignedCalls(outcomes, List.of(), calls.revision()));
+      }
+      return reply;
+    } catch (PermacodeException itIsTheLogs) {
+      return reply;
+    }
+  }
+
+  @Test
   void aFullJoinerKeepsItsCallersWaitingAndSpillsNothing() {
     for (Producer producer : producers(12)) {
       answers.add(producer.start(fresh(9_000)));

@@ -3,6 +3,7 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.permacode.backup.Watcher;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogClient;
@@ -43,6 +44,24 @@ class HoldsAndStopsTest extends OperatedCluster {
     restoreCatalogs(newest);
     call(it -> it.resume(IDS, 2));
     assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  @Test
+  void norDoesAWholeCopyThatIsStoppedToo() {
+    load(IDS, "apple");
+    backUp(IDS);
+    call(it -> restoreBackup(it, "next", 2, Watcher.NONE));
+    create("other");
+    List<Drive.Image> old = scene.copyDisks();
+    load("other", "x");
+    List<Drive.Image> newest = scene.copyDisks();
+    restoreCatalogs(old);
+    call(it -> it.drop(IDS));
+    scene.world.runFor(A_WHILE);
+
+    restoreCatalogs(newest);
+    call(it -> it.resume(IDS, 1));
+    assertThat(load(IDS, "apple")).isEqualTo(1);
   }
 
   @Test

@@ -164,6 +164,30 @@ class StandbyTest extends OperatedCluster {
   }
 
   @Test
+  void aSwitchBackIsRefusedUntilEveryFormerOriginalIsDropped(@TempDir Path second) {
+    create("other");
+    load("other", "x");
+    call(it -> BackupRun.backUp(it, "other", new LocalFile(second), Watcher.NONE));
+    load(IDS, "apple");
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    Backup ofOther = Backup.open(new LocalFile(second), OptionalLong.empty());
+    standby.call(it -> RestoreRun.restore(it, ofOther, "other", 3, Watcher.NONE));
+    standby.call(it -> it.resume(IDS));
+    standby.call(it -> it.resume("other"));
+    standby.call(it -> BackupRun.backUp(it, IDS, new LocalFile(backup), Watcher.NONE));
+
+    call(it -> it.drop(IDS));
+    assertRefused(scene.new Client(), it -> restoreBackup(it, IDS), "drop these here: other.");
+    call(it -> it.drop("other"));
+    restoreBackupAs(IDS);
+    standby.call(it -> load(it, IDS, "banana"));
+    standby.call(it -> BackupRun.backUp(it, IDS, new LocalFile(backup), Watcher.NONE));
+    restoreBackupAs(IDS);
+    assertThat(call(StandbyTest::contents)).containsValues("apple", "banana");
+  }
+
+  @Test
   void aHeldOriginalHasNoLatestVersionOnceItIsTakenOver() {
     load(IDS, "apple");
     backUp(IDS);

@@ -123,6 +123,10 @@ final class WitnessPlants {
               "test StandbyTest anOriginalThatBecomesTheStandbyKeepsNoErasedValue",
               new Edit("server.replica.Drops", "isRestoredWhole(it, topology, others)", "false")),
           new Plant(
+              "a stopped copy makes its original's drop final",
+              "test HoldsAndStopsTest norDoesAWholeCopyThatIsStoppedToo",
+              new Edit("server.replica.Drops", "!it.mayLackHistory()", "true")),
+          new Plant(
               "a dictionary that is held makes a drop final",
               "test HoldsAndStopsTest aRestoreThatIsNotResumedDeletesNoFilesOfAStoppedDictionary",
               new Edit(

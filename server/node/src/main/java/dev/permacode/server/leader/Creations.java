@@ -39,7 +39,7 @@ final class Creations {
     this.shardRoom = new ShardRoom(office, pulses, memoryBytes);
   }
 
-  void create(DictionarySpec wanted, Function<Layout, Command> command) {
+  void create(DictionarySpec wanted, boolean isRestore, Function<Layout, Command> command) {
     // A refusal is final, so it must not come from an old list of members.
     office.barrier();
     if (catalog.layout(wanted.name()).isEmpty() && !catalog.hasEverHad(wanted.id())) {
@@ -65,6 +65,9 @@ final class Creations {
           .filter(layout -> !witness.goesOnElsewhere(layout.spec()))
           .filter(new Resumptions(office, pulses)::isPossible)
           .forEach(layout -> catalog.refuseIfClosed(layout.spec().id()));
+      if (isRestore && !lacksWitness) {
+        refuseIfAllHaveMovedAway(stopped);
+      }
       if (wanted.firstCode() >= Lineage.CODE_LIMIT) {
         throw PermacodeException.invalid("Codes stay below 2^47.");
       }
@@ -93,6 +96,19 @@ final class Creations {
       throw NameChanges.taken(wanted.name());
     }
     Proposed.run(() -> witness.requireRecordOf(wanted.id()));
+  }
+
+  /**
+   * A restore would start stopped, and so could never catch up. It can't start open, since a
+   * takeover may hide that the catalog is an old one, and an open one can't be put aside.
+   */
+  private void refuseIfAllHaveMovedAway(List<Layout> stopped) {
+    if (!stopped.isEmpty() && stopped.stream().allMatch(it -> witness.goesOnElsewhere(it.spec()))) {
+      throw PermacodeException.invalid(
+          "Another cluster has taken over every dictionary here, so a restore would start stopped, and could not catch up. If that cluster is the one in use, first drop these here: %s. To keep them, first create another dictionary here, and resume that."
+              .formatted(
+                  StatusReport.names(stopped.stream().map(it -> it.spec().name()).toList())));
+    }
   }
 
   /** This node's memory stands for the others'. Nodes that share a host are only a trial. */

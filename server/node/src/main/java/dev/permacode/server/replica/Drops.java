@@ -49,11 +49,15 @@ final class Drops {
     nextLook.restart();
   }
 
-  /** A restore that has all of its codes leaves nothing to be saved, and may never take loads. */
+  /**
+   * A restore that has all of its codes leaves nothing to be saved, and may never take loads. One
+   * that is stopped doesn't count, since it may be put aside along with the drop.
+   */
   private static boolean isRestoredWhole(Dropped dropped, Topology topology, List<Progress> all) {
     return topology.layouts().stream()
         .filter(it -> it.spec().origin() == dropped.origin())
         .flatMap(copy -> all.stream().filter(it -> it.dictionary() == copy.spec().id()))
+        .filter(it -> !it.mayLackHistory())
         .anyMatch(it -> !it.isRestoring() && it.head().size() >= dropped.highestCode());
   }
 

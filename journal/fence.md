@@ -273,6 +273,11 @@ The tester also starved an eviction: a cluster 200 ms from the witness never won
 A dropped copy now needs no eviction, and a `resume` first tries to rewrite each rival's record, and is refused if it can't within 2 s. A rival that got busy just after that try still held up every load, until it paused.
 Now the dictionary stops once a round's eight tries are used up, and the others go on. A flag that makes the rival evict itself was not built: a commit lists nothing, so it would take 30 s to be seen.
 
+### A voter that runs twice
+
+The design took a restart to end the old process. It need not, and the voter then [made a second majority](bugs/replaced-voter-makes-a-second-majority.md). A fence now names the runs that may go on, and a read needs every voter or the witness.
+That page has the rules, and what `fence.pml` checks of them.
+
 ### A witness that has gone back
 
 We first called the restore of B and the witness inherently unnoticeable. That was too quick. It is true of B, but C may know better.

@@ -1,58 +1,64 @@
 # A replaced voter makes a second majority
 
-**Found by** an independent tester (a model), with real processes. **It is only partly fixed.**
+**Found by** an independent tester (a model), with real processes. It is fixed, up to [one limit](#what-is-left).
 
-**How it showed.** The leader A and the voter O were cut off from B. O ran on, and was replaced under its name beside B, on a snapshot of its volume. The replacement fenced A, and with B confirmed a load and a rename.
-A's side gave a "latest" without that load until its next look at the witness, up to 30 s later, and answered under the old name.
+**How it showed.** The leader A and the voter O were cut off from B. O ran on, and was replaced under its name beside B, on a snapshot of its volume. The replacement fenced A, and with B confirmed a load, an erasure and a rename.
+A's side gave a "latest" without that load, answered under the old name, and without the witness decoded the erased value. With loads on both sides, the side that had stopped won the election after the cut,
+and about 20 confirmed versions were left on one voter. No code was given twice, since each confirmation is a compare-and-set of the record.
 
-**Cause.** A fence stops an earlier leader's writes, and only a majority stops its reads. A restart ends the old process, so that majority is gone. Here O's vote counts on both sides, and only B knows that O has a later run (`VoterBoots`).
-The release `f77c00bd` had no fence: its gate waited to hear from A, which then ignored O. So this is a regression.
+**Cause.** A fence stops an earlier leader's writes, and only a majority stops its reads. We took a restart to end the old process, and so that majority. Here O's vote counted on both sides.
+Once A had read the fence's term, O also elected it in a later one. The release `f77c00bd` had no fence: its gate waited to hear from A, which then ignored O. So this was a regression.
 
-| The replacement has | What happens | How we know |
-|---|---|---|
-| An empty folder | It is no voter until a leader takes it in, so nothing is fenced. | Simulated |
-| Copied files | They are seen to be copies, and with A silent it doesn't fence. | Simulated |
-| The volume, or a snapshot of it | It fences. Nothing tells it from a restart. | Real processes, and simulated |
-| The same, and O reaches B | O hears of its successor and exits, so A loses its majority. | Simulated |
+## The choice
 
-No code is given twice, since each confirmation is a compare-and-set of the record, by a leader that has all of the record's versions. But A's side is not shut out. Once A has read the fence's term, O elects it in a later one.
-If the other side has confirmed nothing by then, A's side may confirm loads, on A and the old O, and it is B's side that stops. Such a load has only A's copies once O exits.
+Let A and O run, with B and the witness out of their reach. They can't tell whether both are down, or have gone on with a replacement of O. So either A refuses reads then, or no voter may fence without proof that its old process has ended.
 
-In three runs with loads on both sides, the tester saw no code given twice. But after the cut the side that had stopped won the election, and about 20 confirmed versions were left on one voter, which was told to move its `catalog/` away. That advice now warns of this case. Who wins is not fixed.
-
-**Fix of "latest".** While a voter is absent, the leader reads the record before it answers, and refuses if a later leader has written that (`Succession`). It doesn't give up the lead for that, since a quicker election would let it overtake the other side more often.
-
-**Test.** `ReplacedProcessTest.aLeaderThatStillCountsTheOldVoterCallsNothingTheLatest`. The tester's script then showed only the old name. It needs network namespaces and loop mounts, so the suite has `norDoesItOpenADictionaryByAnOldName` instead, which is expected to fail.
-
-**Cost.** While a voter is absent, "latest" waits for one or two reads of the witness, which callers share, and at most 0.4 s for each. That was not timed.
-
-## What is left
-
-| Gap | Why |
+| Option | Verdict |
 |---|---|
-| A can't read the witness in 0.4 s | It can't tell that from an outage of the witness and one voter, in which reads go on. While an overdue read hangs, it starts no other. |
-| B has only just fallen silent | A voter is absent after 1 s, or up to 4 s in a cluster at rest. The other side needs about 2 s from its start to confirm anything. |
-| A's side answers under old names | The same check was built for leases and names, and taken out. It held only until A was elected again. A's side is then a stopped catalog like a restored one, which must answer to its own names so that `resume` can be run. |
+| Fence only on the same boot of the same kernel, with the same locked file | A reboot or a moved pod during the loss of a zone would need an operator, which is what the fence is for. Nor is it proof: a replaced machine that restarts its node passes that test while the replacement runs. Not built. |
+| Read the witness only while a voter has been absent for a second, and wait 0.4 s at most | The first fix. It left the first seconds of a cut, a slow witness, names and leases. |
+| A leader that knows of a fence only from the witness returns to its gate | At 46964134. The model lost a version with three elections, and it missed a term that is heard from another voter. |
+| Let a fence end a timed lease | "Latest" would rest on clocks, and every fence would wait. Not built. |
+| **A fence names its runs, and a read needs every voter or the witness** | Chosen. Reads are refused while a voter and the witness are both away. |
 
-**The design for the rest.** The fence should write its voter's id and run into the record. A voter that reads the record then counts no other run of that id until one has come to its own gate, and a run that finds its own id there with another's run stops.
-So O exits, and A's side elects nobody. Leases need the check that "latest" has. That changes the record's format, and `fence.pml` lacks that rule.
+## The rules
 
-The first gap needs a choice as well: either reads stop while a voter and the witness are both away, or a fence is refused on a machine other than the one that last ran the voter.
+Names in `this style` are the model's. A *run* is one start of a voter, or one return to its gate.
 
-## A smaller rule, tried and not merged
+1. **A read needs every voter's answer, or a record with no later term** (`roll_call`, `Succession`). That covers "latest", names, lists, versions, backups and leases. Both must be from after the request, and no clock decides. The witness is asked only if the last voter is 3 ms behind the majority.
+2. **A fence names one run of each voter, and travels with its terms** (`names_run`, `Fence`). Any other run that meets such a term returns to its gate (`OwnRun`). So does one that meets the term without the fence.
+3. **So does a named run whose log is behind the fence's position** (`holds_position`), since its twin may have acknowledged that.
+4. **Between fences, a voter counts the run that last came to it** (`latest_run`, `VoterBoots`), as before. One that restarts now takes that from the others' answers, and counts neither run if they differ.
+5. **A fence lapses if a voter hears from another run before the gate has opened** (`fence_lapses`). That run may have heard from everyone meanwhile.
+6. **With five voters, hearing everyone counts only if all count the runs that have answered.** Otherwise two old processes could count each other.
 
-A outranks the other side only because it enters the fence's term from the record. So let a leader that knows of a fence only from the witness return to its gate. It then needs every voter's answer or a fence of its own,
-and can make none once the other side's leader has moved the position. If the fence's writer calls, the gate is put back as it was. This changes no format. The code is at 46964134.
+A run that is ignored never stops for good, since the run that has replaced it may be dead. If the others go on calling it for 5 s, it returns to its gate. That also ends a bug of `f77c00bd`:
+a replaced machine that started its node for a moment silenced its replacement until that restarted.
+
+## Wrong guesses
+
+| We thought | What showed otherwise |
+|---|---|
+| A fence need only name the run that makes it | `TwiceStorm`, in a few of 1,500 seeds. A third voter restarts, forgets which twin is the later, and fences with the earlier. Both twins then enter its term. Hence rules 2 and 3. |
+| Hearing from every voter's address is hearing from everyone | With two twins among five, one heard the other's replacement while that was still at its gate. Hence rule 6. |
+| To name the run that it replaces keeps a late letter harmless | One seed of 10,000: that run had taken its place back, so the letter worked twice. A run now hands in a ticket that holds once. |
+| A run that a fence replaces should exit | A dead run's fence can land late, after an ordinary restart. |
+| Any fence with a higher number is a later one | `StrangersTest`: a voter that had slept through a restore of the others and the witness sent them to their gates. A fence now has traces of the eight before it, and one that contradicts a voter's own replaces no run. |
+| A run that the fence could not reach should stay unnamed | Reasoned out: across one cut link, two voters would fence each other for ever. A fence names a silent voter's run if any voter that answers knows it. |
+
+## What was checked
 
 | Check | Result |
 |---|---|
-| `fence.pml` with `TWICE`: one of three voters runs twice, behind a lasting cut, with three entries and two elections | Without `doubts_fence`, which is today's code, there is a violation. With it there is none in 617,368 states. |
-| The same with `HEALS`: the cut may end, and the old process then exits | None with two elections, in 2,200,716 states. **Three elections find one:** the old side fences too and confirms first, and the cut ends before the other side has had a leader. `check` has neither search. |
-| Scripted tests | The old side elects nobody, loses after the cut, and refuses an old name once its leader has looked at the witness, within 30 s. |
-| The first form, in which that leader fences at once | With five voters, one restart caused three fences. Seed 427 gave a code twice, through [a bug that the rule did not cause](old-record-keeps-a-dropped-dictionarys-code.md). |
-| The second form, which first waits 3 s for the writer's call | One fence. Seeds 1 to 1000 pass but for 350, which also failed without the rule. |
+| `fence.pml` with `TWICE`: one of three voters runs twice, and any message may reach either or be lost, which covers partial cuts and their ends. Three entries and two elections. | No violation in 2,917,554 states with one fence and both ways through the gate, nor in 855,717 with two fences and another voter restored. Without each of the five named rules there is one. |
+| `TwiceStorm`: the real log, with one or two twins among three or five voters, restarts and late letters. One of each pair then ends. | 10,000 seeds lost nothing, and needed no operator. In 596 both sides had committed. |
+| `HistoriesDrill` with `SecondMajority`: an operator's commands on either side, after which the other side must refuse or agree | It is part of the seeds, and `HistoriesTest` plays it alone. |
+| The tester's scripts, on real processes: a snapshot, a moved volume, loads on both sides, and the machine that returns | No wrong answer. After the cut the old process exited, and loads went on with every confirmed version. |
 
-It was not merged because seed 427 had not yet been traced.
+The model keeps a voter's knowledge of runs through its restart, and has three voters. So the second half of rule 4, and rule 6, have only the storm.
 
-Neither design covers an A that hears the fence's term from B while the old O reaches only A, since A then reads no record. That was reasoned out, and the model has no such cut.
-The run would have to travel with the term, or every leap that a voter hears of from anyone but the fence's writer would have to return it to its gate.
+## What is left
+
+- **Most voters run twice.** The replacements are then a majority by themselves, and the originals all still answer their leader. That is a copy of the cluster, and [the promise](../../docs/promises.md#a-voter-that-is-replaced-and-runs-on) states it.
+  `f77c00bd` had that limit only if every voter ran twice. To close it, no majority could go on after all of its voters had restarted, or every read would need the witness.
+- **The side that is left behind can commit what it can't confirm.** If a node has heard of that, loads stop until `resume`, as after a restore.

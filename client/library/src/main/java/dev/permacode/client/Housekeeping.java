@@ -20,7 +20,7 @@ final class Housekeeping {
     this.all = context.ask(new CatalogRequest.ListDictionaries());
   }
 
-  LongStream allIds() {
+  static LongStream idsOf(Reply.Dictionaries all) {
     return LongStream.concat(
         all.present().stream().mapToLong(DictionaryInfo::id),
         all.dropped().stream().mapToLong(Dropped::dictionary));

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param entry all that has been confirmed
  * @param claim what is to be confirmed, once other clusters have been made to look at it
  * @param evictions by other clusters, of their own claims
+ * @param fence the last one
  */
 public record WitnessRecord(
     @Tag(value = 1, since = 6) long nonce,
@@ -25,7 +26,8 @@ public record WitnessRecord(
     @Tag(value = 4, since = 6) Optional<StoredPosition> at,
     @Tag(value = 5, since = 6) WitnessEntry entry,
     @Tag(value = 6, since = 6) Optional<WitnessEntry> claim,
-    @Tag(value = 7, since = 6) List<Eviction> evictions) {
+    @Tag(value = 7, since = 6) List<Eviction> evictions,
+    @Tag(value = 840, since = 6) Fence fence) {
   public static final WitnessRecord BLANK =
       new WitnessRecord(
           1,
@@ -34,7 +36,8 @@ public record WitnessRecord(
           Optional.empty(),
           new WitnessEntry(List.of(), List.of(), new long[0]),
           Optional.empty(),
-          List.of());
+          List.of(),
+          Fence.NONE);
 
   /** Another cluster has taken a dictionary over. Its copy was then that far. */
   public record Eviction(@Tag(1) long cluster, @Tag(2) Reached copy) {}
@@ -44,21 +47,28 @@ public record WitnessRecord(
       @Tag(value = 1, since = 6) long cluster, @Tag(value = 2, since = 6) long dictionary) {}
 
   public WitnessRecord withNonce(long fresh) {
-    return new WitnessRecord(fresh, label, term, at, entry, claim, evictions);
+    return new WitnessRecord(fresh, label, term, at, entry, claim, evictions, fence);
   }
 
-  public WitnessRecord withTerm(long later) {
-    return new WitnessRecord(nonce, label, later, at, entry, claim, evictions);
+  public WitnessRecord fenced(long later, Fence made) {
+    return new WitnessRecord(nonce, label, later, at, entry, claim, evictions, made);
   }
 
   public WitnessRecord claiming(WitnessEntry next) {
-    return new WitnessRecord(nonce, label, term, at, entry, Optional.of(next), evictions);
+    return new WitnessRecord(nonce, label, term, at, entry, Optional.of(next), evictions, fence);
   }
 
   /** It ends any claim. */
   public WitnessRecord confirming(WitnessEntry next, StoredPosition position, long ofLabel) {
     return new WitnessRecord(
-        nonce, ofLabel, position.term(), Optional.of(position), next, Optional.empty(), evictions);
+        nonce,
+        ofLabel,
+        position.term(),
+        Optional.of(position),
+        next,
+        Optional.empty(),
+        evictions,
+        fence);
   }
 
   /** Each takes the place of any earlier one for the same copy. */
@@ -73,7 +83,7 @@ public record WitnessRecord(
                                 it.cluster == old.cluster
                                     && it.copy.dictionary() == old.copy.dictionary()));
     return new WitnessRecord(
-        nonce, label, term, at, entry, claim, Stream.concat(kept, more.stream()).toList());
+        nonce, label, term, at, entry, claim, Stream.concat(kept, more.stream()).toList(), fence);
   }
 
   /** As other clusters must take it, since the claim may be confirmed with no further word. */

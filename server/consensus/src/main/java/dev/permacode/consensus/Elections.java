@@ -142,7 +142,7 @@ final class Elections {
     answered.await(() -> roster.isQuorum(agrees) || !roster.isQuorum(mayAgree), timeout);
     asked.values().forEach(sent -> sent.future().cancel(false));
     List<Reply.Ack> acks = asked.values().stream().flatMap(sent -> sent.ack().stream()).toList();
-    acks.forEach(ack -> voter.observe(ack.term()));
+    acks.forEach(ack -> voter.observe(ack.term(), ack.fence()));
     anySuspectsLoss = acks.stream().anyMatch(Reply.Ack::suspectsLoss);
     return roster.isQuorum(agrees);
   }
@@ -152,7 +152,7 @@ final class Elections {
     return sent.ack()
         .filter(Reply.Ack::accepted)
         .filter(voter::holdsCommittedOf)
-        .filter(ack -> !voter.read(() -> voter.runs.isSuperseded(peer, ack.boot(), ack.term())))
+        .filter(ack -> !voter.read(() -> voter.runs.isSuperseded(peer, ack.boot())))
         .isPresent();
   }
 }

@@ -2,8 +2,11 @@ package dev.permacode.consensus;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
+import dev.permacode.records.Fence;
+import dev.permacode.records.StoredAddress;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +19,8 @@ import java.util.function.BooleanSupplier;
  * <p>One that has restarted, and can't hear every other, <em>fences</em>: it raises the term of the
  * cluster's record beyond every earlier leader's reach. An acknowledgement that it has forgotten
  * was for a write that has either landed, and so is in the position, or never can. It then votes
- * only for a log that holds the position. A log whose tail a fence has left behind is cut back.
+ * only for a log that holds the position. A log whose tail a fence has left behind is cut back. The
+ * {@link Fence} names the runs that may go on, so that no voter counts twice.
  * verification/model/fence.pml checks these rules.
  */
 final class Fencing {
@@ -30,6 +34,9 @@ final class Fencing {
 
   /** A voter that is only a moment behind the rest costs no election. */
   private final Deadline grace;
+
+  /** Nor do voters that have all answered, and are still making themselves known. */
+  private final Deadline toAgree;
 
   private final Looks own;
 
@@ -63,6 +70,7 @@ final class Fencing {
     this.post = post;
     this.register = register;
     this.grace = new Deadline(voter.scheduler, Duration.ofSeconds(1));
+    this.toAgree = new Deadline(voter.scheduler, Duration.ofSeconds(2));
     this.own = new Looks();
     this.throughAnother = new Looks();
   }
@@ -82,6 +90,11 @@ final class Fencing {
     }
     Gate.Witnessed witnessed = voter.read(gate::witnessed);
     boolean isDue = survey.own().stage() != Gate.Stage.PASSED && survey.absences().needsFence();
+    if (!isDue || !survey.absences().silent().isEmpty()) {
+      toAgree.restart();
+    } else if (!toAgree.passed()) {
+      isDue = false;
+    }
     if (isDue && witnessed.isFenced()) {
       spread(survey, witnessed.fence().orElseThrow().term());
     }
@@ -90,11 +103,13 @@ final class Fencing {
         .flatMap(mark -> successor(survey, mark))
         .ifPresent(other -> voter.retreat(survey.own(), other));
     boolean fences = isDue && !witnessed.isFenced() && survey.absences().canGoOn();
+    // From here on, a voter that names another run has heard from it since the fence began.
+    boolean mayFence = fences && survey.unawareOfThisRun().isEmpty();
     boolean isStuck =
         !survey.absences().canGoOn()
             || survey.forkedFromOwn().findAny().isPresent()
             || (survey.own().stage() != Gate.Stage.PASSED && !survey.absences().silent().isEmpty());
-    if (fences ? grace.passed() : isStuck) {
+    if (fences ? mayFence && grace.passed() : isStuck) {
       // A voter's emptied node knows no cluster, but may be the only one that reaches the witness.
       List<Reply.Status> others =
           survey.answers().stream()
@@ -113,25 +128,32 @@ final class Fencing {
     }
   }
 
-  /** Any raise that follows this run's read will do, whoever has made it. */
+  /**
+   * Any raise that follows this run's read and names the same runs will do, whoever has made it.
+   */
   private Register registerAt(Peer other) {
-    return (_, newTerm) -> {
-      Optional<Register.Mark> found = raise(other, 0, 0);
-      long term = found.stream().mapToLong(newTerm).findAny().orElse(0);
-      if (found.isEmpty() || term == found.get().term()) {
+    return (_, change) -> {
+      Optional<Register.Mark> found = raise(other, new Request.Raise(0, 0, List.of()));
+      Optional<Register.Mark> wanted = found.map(change);
+      if (wanted.equals(found)) {
         return found;
       }
+      Register.Mark next = wanted.orElseThrow();
       return Optional.of(
-          raise(other, found.get().term(), term)
-              .filter(it -> it.term() >= term)
+          raise(
+                  other,
+                  new Request.Raise(found.orElseThrow().term(), next.term(), next.fence().runs()))
+              .filter(
+                  it ->
+                      it.fence().number() >= next.fence().number()
+                          && it.fence().runs().equals(next.fence().runs()))
               .orElseThrow(
                   () -> PermacodeException.unavailable("The witness's record has changed.")));
     };
   }
 
-  private Optional<Register.Mark> raise(Peer other, long from, long to) {
-    return post.ask(other, new Request.Raise(from, to), Reply.Raised.class, TIMEOUT.multipliedBy(5))
-        .mark();
+  private Optional<Register.Mark> raise(Peer other, Request.Raise request) {
+    return post.ask(other, request, Reply.Raised.class, TIMEOUT.multipliedBy(5)).mark();
   }
 
   /** Returns whether it found the record. An old copy counts as none. */
@@ -150,9 +172,7 @@ final class Fencing {
                                         && !gate.witnessed().isFenced())
                             && !survey.absences().showsToBeOld(found)
                             && mayHelp(survey, found));
-                    return fences.get()
-                        ? termAfter(Math.max(found.term(), survey.highestTerm()))
-                        : found.term();
+                    return fences.get() ? fenced(found, survey) : found;
                   })
               .filter(found -> !survey.absences().showsToBeOld(found));
       if (mark.isPresent() || !anotherHasTheRecord) {
@@ -168,6 +188,29 @@ final class Fencing {
       LOG.log(Level.DEBUG, nextTime.getMessage());
       return false;
     }
+  }
+
+  /**
+   * Any choice of one run for each voter is safe. A wrong one only sends that voter to its gate.
+   */
+  private Register.Mark fenced(Register.Mark mark, VoterSurvey survey) {
+    List<Fence.Run> runs = new ArrayList<>();
+    for (Peer seated : survey.voters()) {
+      Optional<Reply.Status> found =
+          survey.find(seated.id()).filter(_ -> survey.absences().isAtHome(seated));
+      Peer peer = found.map(Reply.Status::peer).orElse(seated);
+      long boot =
+          found
+              .map(Reply.Status::boot)
+              .orElseGet(
+                  () ->
+                      voter.read(
+                          () -> voter.runs.runOf(seated).map(VoterBoots.Run::boot).orElse(0L)));
+      if (boot != 0) {
+        runs.add(new Fence.Run(peer.id(), boot, StoredAddress.of(peer.address())));
+      }
+    }
+    return mark.fenced(termAfter(Math.max(mark.term(), survey.highestTerm())), runs);
   }
 
   /**

@@ -93,6 +93,7 @@ final class Follower {
 
   void pulsed(long pulseRound, Optional<Reply.Ack> reply) {
     synchronized (voter) {
+      reply.ifPresent(ack -> voter.runs.learn(ack.fence()));
       refused = reply.filter(this::counts).isEmpty();
       if (reply.isPresent() && heed(reply.get()) && voter.holdsCommittedOf(reply.get())) {
         savedCommit = pulseRound >= round ? reply.get().index() : savedCommit;
@@ -103,12 +104,12 @@ final class Follower {
   }
 
   private boolean counts(Reply.Ack ack) {
-    return !voter.runs.isSuperseded(peer(), ack.boot(), ack.term());
+    return !voter.runs.isSuperseded(peer(), ack.boot());
   }
 
   /** Returns whether it still follows this leader. */
   private boolean heed(Reply.Ack ack) {
-    voter.observe(ack.term());
+    voter.observe(ack.term(), ack.fence());
     if (ack.term() != leadership.term || !counts(ack)) {
       return false;
     }

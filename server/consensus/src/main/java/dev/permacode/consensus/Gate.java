@@ -82,6 +82,18 @@ final class Gate {
     return true;
   }
 
+  /** Whether it has opened, or has a fence to open by. */
+  boolean hasAClaim() {
+    return stage != Stage.SHUT || witnessed.isFenced();
+  }
+
+  /** Whether it will admit no candidate that is behind the entry. */
+  boolean guards(Position entry) {
+    return floor.reaches(entry)
+        || (stage == Stage.SHUT
+            && witnessed.fence.filter(it -> it.at().reaches(entry)).isPresent());
+  }
+
   Witnessed witnessed() {
     return witnessed;
   }

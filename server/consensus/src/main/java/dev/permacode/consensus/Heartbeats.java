@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * The leader's rounds of pulses. They hold off elections, and a quorum of answers to a round shows
@@ -32,9 +34,6 @@ final class Heartbeats {
   /** Rounds are counted, not time, so that a process that was paused doesn't resign at once. */
   private static final int MAX_MISSED_ROUNDS = 15;
 
-  /** A follower that has been silent for long enough to be absent is further behind than this. */
-  private static final int ROUNDS_IN_FLIGHT = 5;
-
   private record Barrier(long round, long index, CompletableFuture<Boolean> passed) {}
 
   private record Unanswered(Post.Sent sent, Deadline deadline) {}
@@ -47,6 +46,7 @@ final class Heartbeats {
 
   // Guarded by the voter.
   private final Queue<Barrier> barriers = new ArrayDeque<>();
+  private final Queue<Barrier> rollCalls = new ArrayDeque<>();
   private long round;
   private boolean wanted;
 
@@ -74,21 +74,22 @@ final class Heartbeats {
     }
   }
 
-  boolean missesAVoter() {
-    synchronized (voter) {
-      return leadership.followers().stream()
-          .filter(it -> it.hasRefused() || round - it.round() > ROUNDS_IN_FLIGHT)
-          .anyMatch(Follower::isAbsent);
-    }
+  CompletableFuture<Boolean> rollCall() {
+    return addTo(rollCalls, () -> round + 1);
   }
 
   CompletableFuture<Boolean> barrier() {
+    return addTo(barriers, this::hurry);
+  }
+
+  private CompletableFuture<Boolean> addTo(Queue<Barrier> waiting, LongSupplier nextRound) {
     synchronized (voter) {
       if (!leadership.isReady()) {
         return CompletableFuture.failedFuture(Leadership.notLeading());
       }
-      Barrier barrier = new Barrier(hurry(), voter.log.commit(), new CompletableFuture<>());
-      barriers.add(barrier);
+      Barrier barrier =
+          new Barrier(nextRound.getAsLong(), voter.log.commit(), new CompletableFuture<>());
+      waiting.add(barrier);
       return barrier.passed();
     }
   }
@@ -202,14 +203,24 @@ final class Heartbeats {
           && leadership.applier.applied().index() >= barriers.element().index()) {
         passed.add(barriers.remove());
       }
+      while (!rollCalls.isEmpty() && isOver(rollCalls.element())) {
+        passed.add(rollCalls.remove());
+      }
     }
     passed.forEach(barrier -> barrier.passed().complete(true));
   }
 
+  private boolean isOver(Barrier rollCall) {
+    return rollCall.passed().isCancelled()
+        || (round >= rollCall.round() && leadership.hasAll(it -> it.round() >= rollCall.round()));
+  }
+
   /** Returns the barriers that will never pass. */
   List<CompletableFuture<Boolean>> end() {
-    List<CompletableFuture<Boolean>> open = barriers.stream().map(Barrier::passed).toList();
+    List<CompletableFuture<Boolean>> open =
+        Stream.concat(barriers.stream(), rollCalls.stream()).map(Barrier::passed).toList();
     barriers.clear();
+    rollCalls.clear();
     hurry();
     return open;
   }

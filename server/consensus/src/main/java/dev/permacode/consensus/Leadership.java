@@ -122,6 +122,13 @@ final class Leadership {
                     : Optional.ofNullable(followers.get(id)).filter(agrees).isPresent());
   }
 
+  /** Whether every other voter passes the test. */
+  boolean hasAll(Predicate<Follower> agrees) {
+    return followers.values().stream()
+        .filter(it -> log.roster().givesVoteTo(it.id))
+        .allMatch(agrees);
+  }
+
   CompletableFuture<byte[]> submit(byte[] command) {
     synchronized (voter) {
       if (!isReady()

@@ -80,7 +80,7 @@ final class LogReceiver {
     } else if (!mayYetResign
         && Register.fencesBefore(log.term()) > Register.fencesBefore(log.last().term())) {
       // A fence may have left its tail behind, which its gate will find out.
-      voter.shutGate();
+      voter.startOver();
     } else if (!mayYetResign) {
       LOG.log(Level.ERROR, "The leader overrules entry " + index + ", which was committed.");
       voter.stop(

@@ -89,7 +89,16 @@ final class Post {
 
   Sent send(Peer to, Request request) {
     Letter letter =
-        voter.read(() -> new Letter(voter.cluster(), voter.peer(), to.id(), request, voter.boot()));
+        voter.read(
+            () ->
+                new Letter(
+                    voter.cluster(),
+                    voter.peer(),
+                    to.id(),
+                    request,
+                    voter.boot(),
+                    voter.runs.fence(),
+                    voter.runs.at(to.address())));
     return new Sent(
         to.address(),
         to.address().port() == 0

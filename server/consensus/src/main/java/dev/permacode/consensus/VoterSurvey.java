@@ -195,23 +195,47 @@ final class VoterSurvey {
   /** The other voters that don't count this run as the voter's latest. */
   List<Reply.Status> unawareOfThisRun() {
     return found().stream()
-        .filter(it -> it.id() != own.id() && it.askersRun() != own.boot())
+        .filter(it -> it.id() != own.id() && it.askersPlace().holder() != own.boot())
         .toList();
   }
 
   /** Whether a clone has come to the gate of every other voter, and taken this run's place. */
   boolean showsLaterRun() {
-    long others = unawareOfThisRun().stream().filter(it -> it.askersRun() != it.boot()).count();
+    long others =
+        unawareOfThisRun().stream()
+            .filter(VoterSurvey::namesARun)
+            .filter(it -> it.askersPlace().holder() != VoterBoots.DISPUTED)
+            .count();
     return own.stage() != Gate.Stage.SHUT
         && voters.containsKey(own.id())
         && others > 0
         && others == voters.size() - 1;
   }
 
-  /** Whether a voter that its fence did without has since had a late letter from a dead run. */
-  boolean showsDeadRun() {
+  /**
+   * Whether the runs that have answered are those that the others count. Otherwise two that live on
+   * unheard could count each other. Of three voters, two would be most, which nothing can tell.
+   */
+  boolean agreesOnRuns() {
+    List<Reply.Status> others = found().stream().filter(it -> it.id() != own.id()).toList();
     return own.stage() != Gate.Stage.SHUT
-        && unawareOfThisRun().stream().anyMatch(it -> it.askersRun() != it.boot());
+        || voters.size() <= 3
+        || others.stream()
+            .allMatch(run -> others.stream().allMatch(it -> it.id() == run.id() || it.counts(run)));
+  }
+
+  /**
+   * Whether some voter counts another run of this one. That may be long dead. A voter that takes
+   * part need not mind what another history counts.
+   */
+  boolean showsAnotherRun() {
+    return unawareOfThisRun().stream()
+        .filter(it -> own.stage() == Gate.Stage.SHUT || !it.hasForkedFrom(own))
+        .anyMatch(VoterSurvey::namesARun);
+  }
+
+  private static boolean namesARun(Reply.Status answer) {
+    return answer.askersPlace().holder() != 0;
   }
 
   /** The logs of this cluster that have forked from this one, even those that have no say. */

@@ -3,6 +3,7 @@ package dev.permacode.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.records.Fence;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,10 +39,12 @@ class AbsencesTest {
         0,
         ALL,
         List.of(LAST),
-        0,
+        VoterBoots.Place.NONE,
         false,
         List.of(),
-        Position.NONE);
+        Position.NONE,
+        Fence.NONE,
+        List.of());
   }
 
   private static Absences whileTheFirstIsSilent(List<Address> gone) {

@@ -44,7 +44,7 @@ class LossWarningTest {
 
   private static Reply.Status status(Voter voter, Voter asker) {
     return new Surveyor(voter, new Post(voter, (_, _) -> new CompletableFuture<>()))
-        .status(CLUSTER, asker.boot(), Optional.empty());
+        .status(CLUSTER, new VoterBoots.Place(asker.boot(), 0), Optional.empty());
   }
 
   @Test

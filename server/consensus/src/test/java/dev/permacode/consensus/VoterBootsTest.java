@@ -6,13 +6,13 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.records.Fence;
+import dev.permacode.records.StoredAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter knows one run of another, and then hears of a run that never came to it. */
 class VoterBootsTest {
@@ -29,16 +29,31 @@ class VoterBootsTest {
     Setup setup = Setup.of(self, List.of(self), true, 1 << 28);
     voter = new Voter(scheduler, setup, new Folder(scheduler, new LocalDisk(root)));
     Request.Ask ask = new Request.Ask(voter.boot());
-    assertThat(voter.runs.hear(new Letter(7, OTHER, 0, ask, KNOWN_RUN), ask)).isEqualTo(KNOWN_RUN);
+    assertThat(
+            voter
+                .runs
+                .hear(new Letter(7, OTHER, 0, ask, KNOWN_RUN, Fence.NONE, List.of()), ask)
+                .holder())
+        .isEqualTo(KNOWN_RUN);
   }
 
-  /** The shortest leaps of the third release, and of this one. */
-  @ParameterizedTest
-  @ValueSource(longs = {1L << 32, 1L << 42})
-  void itCountsAfterThisVoterWasGivenUp(long leap) {
-    assertThat(voter.runs.isSuperseded(OTHER, UNKNOWN_RUN, leap)).isFalse();
-    voter.observe(leap);
-    assertThat(voter.runs.isSuperseded(OTHER, UNKNOWN_RUN, leap + 1)).isFalse();
+  private static Fence fenceNaming(long run) {
+    return Fence.NONE.followedBy(
+        1,
+        Fence.NONE.at(),
+        List.of(new Fence.Run(OTHER.id(), run, StoredAddress.of(OTHER.address()))));
+  }
+
+  @Test
+  void itCountsAfterAFenceThatNamesIt() {
+    voter.observe(Register.LEAP, fenceNaming(UNKNOWN_RUN));
+    assertThat(voter.runs.isSuperseded(OTHER, UNKNOWN_RUN)).isFalse();
+  }
+
+  @Test
+  void itDoesNotCountAfterAnyOther() {
+    voter.observe(Register.LEAP, fenceNaming(KNOWN_RUN));
+    assertThat(voter.runs.isSuperseded(OTHER, UNKNOWN_RUN)).isTrue();
   }
 
   @Test
@@ -46,6 +61,6 @@ class VoterBootsTest {
     for (long term = 0; term < 1L << 34; term += 1 << 20) {
       voter.observe(term);
     }
-    assertThat(voter.runs.isSuperseded(OTHER, UNKNOWN_RUN, 1L << 34)).isTrue();
+    assertThat(voter.runs.isSuperseded(OTHER, UNKNOWN_RUN)).isTrue();
   }
 }

@@ -226,7 +226,7 @@ class GrowthTest extends OperatedCluster {
     Random random = new Random(1);
     Map<Long, String> given = new TreeMap<>();
     int swaps = 0;
-    for (int round = 0, shards = 10; round < 40 && swaps < 4; round++) {
+    for (int round = 0, shards = 10; round < 40 && (swaps < 4 || given.isEmpty()); round++) {
       copy(shards);
       String value = "racing-" + round;
       CompletableFuture<Long> load = scene.new Client().start(it -> load(it, IDS, value));

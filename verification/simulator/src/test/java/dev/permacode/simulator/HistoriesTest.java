@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.workload.HistoriesDrill;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The drill alone and on one node, where a seed is cheap. */
@@ -20,6 +21,28 @@ class HistoriesTest {
           .as("seed %d", seed)
           .isNull();
     }
+  }
+
+  @Test
+  void norDoThoseOnTwoSidesOfAVoterThatRunsTwice() {
+    IntStream.rangeClosed(1, Integer.getInteger("storm.seeds", 8))
+        .parallel()
+        .forEach(
+            seed ->
+                assertThat(
+                        Simulation.run(
+                                seed,
+                                null,
+                                _ -> withVoters(seed % 4 == 0 ? 5 : 3),
+                                HistoriesTest::drill)
+                            .violation())
+                    .as("seed %d", seed)
+                    .isNull());
+  }
+
+  private static Settings withVoters(int voters) {
+    return new Settings(
+        voters, voters, 2, 3, 1, 64, 1, 1 << 30, NEVER, Duration.ofSeconds(5), NEVER, true);
   }
 
   private static void drill(Simulation run) {

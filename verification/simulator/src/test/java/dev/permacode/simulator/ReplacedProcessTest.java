@@ -3,12 +3,14 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +42,8 @@ class ReplacedProcessTest extends OperatedCluster {
         cluster.addHost(
             old.address(), withACopy ? old.drive().imageAfterPowerLoss() : Drive.Image.EMPTY);
     scene.world.runFor(Duration.ofSeconds(2));
-    assertThat(replacement.drive().packs()).isNotEmpty();
+    assertThat(replacement.drive().names()).contains("identity", "witness");
+    assertThat(replacement.drive().packs()).hasSameSizeAs(old.drive().packs());
     return replacement;
   }
 
@@ -85,7 +88,7 @@ class ReplacedProcessTest extends OperatedCluster {
   }
 
   @Test
-  void norDoesItOpenADictionaryByAnOldName() throws Exception {
+  void norDoesItOpenADictionaryByAnOldName() {
     Scene.Client reader = scene.new Client(leader.address());
     formASecondMajority();
     run(it -> it.rename(IDS, "other"));
@@ -93,9 +96,47 @@ class ReplacedProcessTest extends OperatedCluster {
 
     CompletableFuture<Dictionary> opened = scene.finish(reader.start(it -> it.dictionary(IDS)));
 
-    KnownIssue.expectFailure(
-        "replaced-voter-makes-a-second-majority",
-        () -> assertThat(opened).isCompletedExceptionally());
+    assertThat(opened).isCompletedExceptionally();
+  }
+
+  @Test
+  void norWithoutTheWitness() {
+    Scene.Client reader = scene.new Client(leader.address());
+    Dictionary ids = reader.open();
+    cluster.witness.cutOff(leader);
+    formASecondMajority();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    leaveOnlyTheOldLeaderTo(reader);
+
+    assertThat(scene.finish(reader.start(_ -> ids.latest().version()))).isCompletedExceptionally();
+    assertThat(scene.finish(reader.start(Permacode::list))).isCompletedExceptionally();
+  }
+
+  @Test
+  void norDoesItDecodeAnErasedValue() {
+    Scene.Client reader = scene.new Client(leader.address());
+    Codes apple = new Codes(new long[] {1});
+    Snapshot first = reader.call(it -> it.dictionary(IDS).at(1));
+    assertThat(reader.<String>call(_ -> first.decode(apple).text(0))).isEqualTo("apple");
+    cluster.witness.cutOff(leader);
+    formASecondMajority();
+    run(it -> it.dictionary(IDS).latest().erase(apple).awaitHidden());
+    leaveOnlyTheOldLeaderTo(reader);
+
+    assertThat(scene.finish(reader.start(_ -> first.decode(apple)))).isCompletedExceptionally();
+  }
+
+  @Test
+  void aReplacedMachineThatStartsForAMomentSilencesNobodyForLong() {
+    Host voter = followers.getFirst();
+    cluster.network.keepConnection(leader.name(), voter.address());
+    Host returned = cluster.addHost(voter.address(), voter.drive().imageAfterPowerLoss());
+    scene.world.runFor(Duration.ofSeconds(2));
+    returned.retire();
+    scene.world.runFor(Duration.ofSeconds(10));
+    followers.getLast().losePower();
+
+    assertThat(load(IDS, "banana")).isEqualTo(2);
   }
 
   private void leaveOnlyTheOldLeaderTo(Scene.Client reader) {

@@ -397,6 +397,12 @@ class RivalsTest extends OperatedCluster {
 
   @Test
   void aResumeThatIsOutrunIsStoppedThoughTheLeadMayMove() throws Exception {
+    // A slow witness moves the lead this often under some draws, and not under others.
+    for (int seconds = 6; seconds < 60; seconds += 6) {
+      scene.world.after(
+          Duration.ofSeconds(seconds),
+          () -> originals.stream().filter(it -> it.leadingTerm() > 0).forEach(Host::handOverLead));
+    }
     outrun(startToTakeBack());
 
     KnownIssue.expectFailure(

@@ -131,12 +131,9 @@ class SlowNodesTest implements Observer {
     SimProcess leader = scene.cluster.leader().orElseThrow().process();
     scene.cluster.observe(
         new Observer() {
-          private boolean isCommitted;
-
           @Override
           public void disk(SimProcess process, String operation, String file) {
-            isCommitted |= file.contains("witness");
-            if (isCommitted
+            if (scene.cluster.witness.newestVersion(ids.id()) > 0
                 && !process.equals(leader)
                 && operation.equals("sync")
                 && file.startsWith(Host.CATALOG)) {

@@ -86,6 +86,8 @@ class UnknownOutcomesTest extends OperatedCluster {
   @Test
   void aRefusalStaysOneWhileAnotherVoterIsDown() {
     create("other");
+    // A new leader would wait for the silent node, and a retry that goes there leaves a doubt.
+    scene.world.runFor(Duration.ofSeconds(5));
     cluster.hosts().stream()
         .filter(it -> it.leadingTerm() == 0)
         .findFirst()

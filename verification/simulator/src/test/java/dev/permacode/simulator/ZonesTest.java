@@ -83,7 +83,8 @@ class ZonesTest {
 
   private static Stream assertThatLoadsKeepTheirPace(Scene scene, Consumer<Stream> fault) {
     Stream stream = new Stream(scene);
-    Duration usual = stream.loadFor(Duration.ofSeconds(3));
+    // The median of a dozen loads varies by a third from seed to seed.
+    Duration usual = stream.loadFor(Duration.ofSeconds(15));
 
     fault.accept(stream);
     stream.loadFor(TO_FIND_OUT);

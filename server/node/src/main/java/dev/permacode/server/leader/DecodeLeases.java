@@ -57,9 +57,8 @@ public final class DecodeLeases {
     this.passingOn = new SharedWork<>(office.scheduler);
   }
 
-  /** Only a leader that has just heard from a majority can say that nothing has changed. */
+  /** Only a leader that has just ruled out a successor can say that nothing has changed. */
   public Lease lease(long dictionary) {
-    office.barrier();
     Optional<ListWatch.Look> look =
         watch.renewedIfOlder(RECENT, watch.last().isEmpty() ? ListWatch.LONG_PATIENCE : PATIENCE);
     witness.awaitFirstRound();

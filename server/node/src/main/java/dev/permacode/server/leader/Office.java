@@ -129,7 +129,10 @@ final class Office {
     return Catalog.encode(command);
   }
 
-  /** Returns once the local catalog is as new as any that existed at the call. */
+  /**
+   * Returns once a majority shows that the local catalog is as new as any at the call. That does
+   * for a change, which the witness must confirm, but for a reader see {@link Succession}.
+   */
   void barrier() {
     await(consensus.barrier());
   }

@@ -3,76 +3,103 @@ package dev.permacode.server.leader;
 import dev.permacode.consensus.Register;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Signal;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells a leader that a later one has written to the witness. A barrier can miss that while a voter
- * is absent: another may have been replaced on its own volume and run on, and then counts in two
- * majorities. See journal/bugs/replaced-voter-makes-a-second-majority.md.
+ * Shows that a leader has no successor, before it tells a reader how things stand. A majority can't
+ * show that: one of its voters may have been replaced behind a cut and run on, and the replacement
+ * have fenced. So it takes the word of every voter, or else of the witness, whichever comes first.
+ * See journal/bugs/replaced-voter-makes-a-second-majority.md.
  */
 final class Succession {
-  /** Reads go on while the witness is down, so they wait no longer for it. */
-  private static final Duration PATIENCE = Duration.ofMillis(400);
+  /** The last voter is seldom further behind a majority, so the witness is seldom asked. */
+  private static final Duration HEAD_START = Duration.ofMillis(3);
 
-  private record Look(CompletableFuture<Boolean> ended, Deadline due) {}
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration AFTER_A_FAILURE = Duration.ofMillis(200);
 
   private final Office office;
   private final Register register;
   private final long term;
-  private Optional<Look> last = Optional.empty();
-  private volatile boolean isSucceeded;
+  private final Signal news;
+  private CompletableFuture<?> look = CompletableFuture.completedFuture(true);
+  private long looksBegun;
+  private volatile long lastClearLook;
 
   Succession(Office office, Register register, long term) {
     this.office = office;
     this.register = register;
     this.term = term;
+    this.news = new Signal(office.scheduler);
   }
 
-  /** It asks the witness only while a voter is absent. */
-  void refuseIfSucceeded() {
-    // A look that is under way may have begun before the later leader's write.
-    if (!isSucceeded
-        && office.consensus.missesAVoter()
-        && running().map(this::endsInTime).orElse(true)) {
-      endsInTime(begin());
+  /** Returns once the local catalog has every change that anyone was told of before the call. */
+  void ruleOut() {
+    // A look that is under way may have begun before a successor's fence.
+    long firstLook = looksBegun() + 1;
+    CompletableFuture<Boolean> byAll = office.consensus.rollCall();
+    try {
+      office.barrier();
+      if (!office.scheduler.await(byAll, HEAD_START)) {
+        awaitEither(byAll, firstLook);
+      }
+      if (lastClearLook < firstLook) {
+        office.scheduler.join(byAll);
+      }
+    } finally {
+      byAll.cancel(false);
     }
-    if (isSucceeded) {
-      throw PermacodeException.unavailable(
-          "This node no longer leads the catalog: the witness shows a later leader.");
+  }
+
+  private void awaitEither(CompletableFuture<Boolean> byAll, long firstLook) {
+    Deadline patience = new Deadline(office.scheduler, PATIENCE);
+    news.raiseAfter(byAll);
+    while (true) {
+      CompletableFuture<Boolean> change = news.next();
+      if (byAll.isDone() || lastClearLook >= firstLook) {
+        return;
+      } else if (patience.passed()) {
+        throw PermacodeException.unavailable(
+            "The catalog's leader hears neither from every voter nor from the witness, so it can't tell whether another has taken its place. Start the missing voter, or bring the witness back.");
+      }
+      lookUnlessLooking();
+      office.scheduler.await(change, patience.left());
     }
   }
 
-  private boolean endsInTime(Look look) {
-    return office.scheduler.await(look.ended(), look.due().left());
+  private synchronized long looksBegun() {
+    return looksBegun;
   }
 
-  private synchronized Optional<Look> running() {
-    return last.filter(it -> !it.ended().isDone());
+  /** One look runs at a time, and all who wait share it. */
+  private synchronized void lookUnlessLooking() {
+    if (look.isDone()) {
+      long number = ++looksBegun;
+      look = office.scheduler.fork(() -> look(number));
+      news.raiseAfter(look);
+    }
   }
 
-  /** One runs at a time, and all who wait share it. */
-  private synchronized Look begin() {
-    Look look =
-        running()
-            .orElseGet(
-                () ->
-                    new Look(
-                        office.scheduler.fork(this::look),
-                        new Deadline(office.scheduler, PATIENCE)));
-    last = Optional.of(look);
-    return look;
-  }
-
-  /** A fence alone refuses nothing, since its voter may have died before it led to a leader. */
-  private boolean look() {
-    if (register
-        .update(office.consensus.identity(), Register.Mark::term)
-        .filter(mark -> mark.at().term() > term)
-        .isPresent()) {
-      isSucceeded = true;
+  private boolean look(long number) {
+    Optional<Register.Mark> mark = read();
+    if (mark.filter(it -> it.term() <= term).isPresent()) {
+      lastClearLook = number;
+    } else {
+      mark.ifPresent(office.consensus::heed);
+      office.scheduler.sleep(AFTER_A_FAILURE);
     }
     return true;
+  }
+
+  /** A missing record shows nothing, since others may have the right folder mounted. */
+  private Optional<Register.Mark> read() {
+    try {
+      return register.update(office.consensus.identity(), same -> same);
+    } catch (PermacodeException unreachable) {
+      return Optional.empty();
+    }
   }
 }

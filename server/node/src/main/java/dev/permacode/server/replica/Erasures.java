@@ -197,7 +197,11 @@ final class Erasures {
         .twinOf(holdings.spec())
         .flatMap(
             twin ->
-                machine.membership().ask(new CatalogRequest.ListDictionaries()).present().stream()
+                machine
+                    .membership()
+                    .ask(new CatalogRequest.ListDictionaries(true))
+                    .present()
+                    .stream()
                     .filter(it -> it.id() == twin.id())
                     .findAny())
         .flatMap(twin -> holdings.erased().oldestAfter(twin.version()))

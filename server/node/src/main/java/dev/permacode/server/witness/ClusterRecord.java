@@ -88,7 +88,10 @@ public final class ClusterRecord {
   public Optional<Register.Mark> mark() {
     return record()
         .at()
-        .map(at -> new Register.Mark(record().term(), new Position(at.term(), at.index())));
+        .map(
+            at ->
+                new Register.Mark(
+                    record().term(), new Position(at.term(), at.index()), record().fence()));
   }
 
   Optional<WitnessEntry> confirmed() {

@@ -63,10 +63,11 @@ public final class Witness {
         ClusterRecord file = files().readRecord(cluster);
         Optional<Register.Mark> mark =
             file.mark().filter(_ -> isNamed == (file.record().label() != 0) && file.isLabelled());
-        Optional<Register.Mark> next =
-            mark.map(it -> new Register.Mark(change.applyAsLong(it), it.at()));
+        Optional<Register.Mark> next = mark.map(change);
         if (next.equals(mark)
-            || file.replaceWith(file.record().withTerm(next.orElseThrow().term()), chance)
+            || file.replaceWith(
+                    file.record().fenced(next.orElseThrow().term(), next.orElseThrow().fence()),
+                    chance)
                 .filter(it -> !it.mayBeARefill())
                 .isPresent()) {
           return next;

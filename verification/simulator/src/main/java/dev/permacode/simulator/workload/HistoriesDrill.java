@@ -15,6 +15,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -32,25 +33,28 @@ import dev.permacode.store.Location;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * An operator loads, alters, erases, imports, renames, drops, backs up, restores, catches up and
- * grows at random, while nodes lose power, voters fence, and every disk goes back to any earlier
- * snapshot, of any history. Each resume names the least code that passes, so only the witness
- * stands in the way of a second one. No erased value may decode, whatever is restored, and no other
- * may be hidden.
+ * grows at random, while nodes lose power, voters fence or run twice, and every disk goes back to
+ * any earlier snapshot, of any history. Each resume names the least code that passes, so only the
+ * witness stands in the way of a second one. No erased value may decode, whatever is restored, and
+ * no other may be hidden.
  */
 public final class HistoriesDrill {
   private static final List<String> NAMES = List.of("a", "b");
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(6);
   private static final Pattern HIGHEST = Pattern.compile("has seen codes of '.' up to (\\d+)");
 
   private static final Pattern NULL = Pattern.compile("none-\\d+");
@@ -61,7 +65,7 @@ public final class HistoriesDrill {
   private final Chance chance;
   private final Coverage coverage;
   private final Recollection told = new Recollection();
-  private final List<List<Drive.Image>> snapshots = new ArrayList<>();
+  private final List<Map<Address, Drive.Image>> snapshots = new ArrayList<>();
   private final List<Saved> backups = new ArrayList<>();
   private int serial;
   private boolean hasGoneBack;
@@ -86,6 +90,9 @@ public final class HistoriesDrill {
             new FenceMishap(
                 cluster, cluster.leader().orElseThrow(), () -> awaitEnd(start(this::act))));
         continue;
+      } else if (mayRunTwice() && chance.oneIn(25)) {
+        actOnTwoSides(new SecondMajority(cluster, cluster.leader().orElseThrow()));
+        continue;
       }
       SimProcess operator = start(this::act);
       if (!snapshots.isEmpty() && chance.oneIn(8)) {
@@ -104,7 +111,8 @@ public final class HistoriesDrill {
       if (!losesPower && chance.oneIn(4)) {
         cluster.world.log("operator", () -> "takes snapshot " + snapshots.size());
         snapshots.add(
-            cluster.hosts().stream().map(it -> it.drive().imageAfterPowerLoss()).toList());
+            cluster.hosts().stream()
+                .collect(Collectors.toMap(Host::address, it -> it.drive().imageAfterPowerLoss())));
       }
     }
   }
@@ -139,11 +147,68 @@ public final class HistoriesDrill {
     coverage.reachIf(logsSetAside() > setAside, Case.UNWITNESSED_ENTRIES_LOST);
   }
 
+  /** With fewer replicas, the end of one of the two would lose the last copy of some strings. */
+  private boolean mayRunTwice() {
+    return cluster.voters() >= 3
+        && cluster.settings.replicas() >= 3
+        && cluster.leader().isPresent();
+  }
+
+  /** After each command on one side, the other must refuse, or show what that one does. */
+  private void actOnTwoSides(SecondMajority sides) {
+    int fences = cluster.witness.fences();
+    List<String> setAside = filesSetAside().toList();
+    for (int left = chance.between(1, 3); left > 0; left--) {
+      boolean isOld = chance.oneIn(4);
+      Map<String, Sight> seen = new TreeMap<>();
+      SimProcess operator = start(this::act);
+      sides.place(operator, isOld);
+      awaitEnd(operator);
+      for (boolean side : List.of(isOld, !isOld)) {
+        SimProcess reader = start(SHORT_TIMEOUT, client -> lookAtEachName(client, seen));
+        sides.place(reader, side);
+        awaitEnd(reader);
+      }
+      coverage.reachIf(
+          cluster.witness.fences() > fences && !seen.isEmpty(), Case.A_VOTER_IN_TWO_MAJORITIES);
+    }
+    sides.end();
+    if (!filesSetAside().allMatch(setAside::contains)) {
+      // A node has heard of a change that was never confirmed, so loads may stop.
+      told.noteRestoreOfDisks();
+    }
+  }
+
+  /** The dictionary that had a name, or 0 for none, and its latest version. */
+  private record Sight(long dictionary, long version) {}
+
+  private void lookAtEachName(Permacode client, Map<String, Sight> seen) {
+    for (String name : NAMES) {
+      Sight now = new Sight(0, 0);
+      try {
+        Dictionary dictionary = client.dictionary(name);
+        Snapshot latest = dictionary.latest();
+        now = new Sight(dictionary.id(), latest.version());
+      } catch (PermacodeException refused) {
+        refused.rethrowUnless(Kind.NOT_FOUND);
+      }
+      Sight before = seen.getOrDefault(name, now);
+      Recollection.require(
+          now.dictionary() == before.dictionary() && now.version() >= before.version(),
+          "'%s' is %s on one side, after %s on the other".formatted(name, now, before));
+      seen.put(name, now);
+    }
+    decodeEach(client, client.list());
+  }
+
   private long logsSetAside() {
+    return filesSetAside().count();
+  }
+
+  private Stream<String> filesSetAside() {
     return cluster.hosts().stream()
         .flatMap(it -> it.drive().names().stream())
-        .filter(name -> name.contains("set-aside"))
-        .count();
+        .filter(name -> name.contains("set-aside"));
   }
 
   private void noteSetback(FenceMishap mishap) {
@@ -155,19 +220,23 @@ public final class HistoriesDrill {
   private void goBack() {
     int chosen = chance.below(snapshots.size());
     cluster.world.log("FAULT", () -> "every disk goes back to snapshot " + chosen);
-    Iterator<Drive.Image> disks = snapshots.get(chosen).iterator();
-    cluster.hosts().forEach(host -> host.stopWith(disks.next()));
+    Map<Address, Drive.Image> disks = snapshots.get(chosen);
+    cluster.hosts().forEach(it -> it.stopWith(disks.getOrDefault(it.address(), Drive.Image.EMPTY)));
     cluster.hosts().forEach(Host::startIfDown);
     told.noteRestoreOfDisks();
     hasGoneBack = true;
   }
 
   private SimProcess start(Consumer<Permacode> command) {
+    return start(TIMEOUT, command);
+  }
+
+  private SimProcess start(Duration timeout, Consumer<Permacode> command) {
     SimProcess process = cluster.newClient("operator");
     process.execute(
         () -> {
           try {
-            command.accept(cluster.connect(process, ClientOptions.defaults().withTimeout(TIMEOUT)));
+            command.accept(cluster.connect(process, ClientOptions.defaults().withTimeout(timeout)));
           } catch (PermacodeException refused) {
             cluster.world.log("operator", () -> "is told: " + refused.getMessage());
             Recollection.require(refused.kind() != Kind.INTERNAL, refused.getMessage());
@@ -177,9 +246,7 @@ public final class HistoriesDrill {
     return process;
   }
 
-  private void act(Permacode client) {
-    List<DictionaryInfo> all = client.list();
-    all.forEach(told::checkState);
+  private void decodeEach(Permacode client, List<DictionaryInfo> all) {
     for (DictionaryInfo each : all) {
       try {
         Dictionary dictionary = client.dictionary(each.name());
@@ -192,6 +259,12 @@ public final class HistoriesDrill {
         Recollection.require(refused.kind() != Kind.INTERNAL, refused.getMessage());
       }
     }
+  }
+
+  private void act(Permacode client) {
+    List<DictionaryInfo> all = client.list();
+    all.forEach(told::checkState);
+    decodeEach(client, all);
     String name = chance.oneIn(2) ? NAMES.getFirst() : chance.pick(NAMES);
     DictionaryInfo it =
         all.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);

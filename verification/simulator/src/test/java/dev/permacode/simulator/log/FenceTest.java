@@ -8,6 +8,7 @@ import dev.permacode.consensus.Position;
 import dev.permacode.consensus.RaftConsensus;
 import dev.permacode.consensus.Register;
 import dev.permacode.core.env.Address;
+import dev.permacode.records.Fence;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ class FenceTest {
           cluster.nodes.stream().filter(it -> !it.equals(leader)).forEach(LogNode::losePower);
 
           // What it does next, if it runs before any of its timers.
-          log.heed(new Register.Mark(cluster.witness.term(), position));
+          log.heed(new Register.Mark(cluster.witness.term(), position, Fence.NONE));
 
           assertThat(log.leadingTerm()).isNotEqualTo(term);
         });

@@ -22,6 +22,11 @@ class LogStormTest {
   }
 
   @Test
+  void aVoterThatRunsTwiceLosesNothingAndNeedsNoOperator() {
+    assertThat(Storms.play(200, TwiceStorm::play)).containsKey("both sides committed");
+  }
+
+  @Test
   void anOldDiskAfterYearsOfUpkeepLosesNothing() {
     assertThat(Storms.play(400, LifetimeStorm::play))
         .containsKey("3 voters, unaided")

@@ -5,6 +5,7 @@ import dev.permacode.consensus.RaftConsensus;
 import dev.permacode.consensus.Register;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
+import dev.permacode.records.Fence;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
 import java.util.Optional;
@@ -72,7 +73,12 @@ final class Recorder {
     if (log.leadingTerm() != term) {
       throw PermacodeException.unavailable("It no longer leads.");
     }
-    seen = witness.replace(process, cluster, before, new Register.Mark(term, at));
+    seen =
+        witness.replace(
+            process,
+            cluster,
+            before,
+            new Register.Mark(term, at, before.map(it -> it.mark().fence()).orElse(Fence.NONE)));
     if (seen.isPresent()) {
       written = at;
       log.noteWitnessed(at);

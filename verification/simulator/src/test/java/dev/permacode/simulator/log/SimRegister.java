@@ -80,11 +80,10 @@ final class SimRegister {
   }
 
   Register seenFrom(SimProcess process) {
-    return (cluster, newTerm) -> {
+    return (cluster, change) -> {
       while (true) {
         Optional<Revision> seen = read(process, cluster);
-        Optional<Register.Mark> next =
-            seen.map(it -> new Register.Mark(newTerm.applyAsLong(it.mark), it.mark.at()));
+        Optional<Register.Mark> next = seen.map(it -> change.apply(it.mark));
         if (next.equals(seen.map(Revision::mark))
             || replace(process, cluster, seen, next.orElseThrow()).isPresent()) {
           return next;

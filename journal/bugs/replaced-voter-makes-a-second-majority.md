@@ -44,6 +44,8 @@ a replaced machine that started its node for a moment silenced its replacement u
 | To name the run that it replaces keeps a late letter harmless | One seed of 10,000: that run had taken its place back, so the letter worked twice. A run now hands in a ticket that holds once. |
 | A run that a fence replaces should exit | A dead run's fence can land late, after an ordinary restart. |
 | Any fence with a higher number is a later one | `StrangersTest`: a voter that had slept through a restore of the others and the witness sent them to their gates. A fence now has traces of the eight before it, and one that contradicts a voter's own replaces no run. |
+| Any caller that counts another run is a reason to return to the gate | A seed in which former voters, whom no gate asks, sent the voters back every 5 s. Only a voter that takes part is heeded now. |
+| Whoever hears of a fence can count the runs that it names | The storms: a new voter then refused a leader that had restarted since. Only a voter that has run since before the fence does so. |
 | A run that the fence could not reach should stay unnamed | Reasoned out: across one cut link, two voters would fence each other for ever. A fence names a silent voter's run if any voter that answers knows it. |
 
 ## What was checked
@@ -61,4 +63,5 @@ The model keeps a voter's knowledge of runs through its restart, and has three v
 
 - **Most voters run twice.** The replacements are then a majority by themselves, and the originals all still answer their leader. That is a copy of the cluster, and [the promise](../../docs/promises.md#a-voter-that-is-replaced-and-runs-on) states it.
   `f77c00bd` had that limit only if every voter ran twice. To close it, no majority could go on after all of its voters had restarted, or every read would need the witness.
+- **A new voter knows no runs yet,** as in `f77c00bd`. So a replaced process that outlives a change of voters could count there. That was reasoned out, and no storm has it. Reads and codes don't rest on it.
 - **The side that is left behind can commit what it can't confirm.** If a node has heard of that, loads stop until `resume`, as after a restore.

@@ -34,7 +34,9 @@ final class OwnRun {
     if (letter.cluster() == voter.cluster()) {
       voter.runs.learn(letter.fence());
       bewareOf(letter.request().term());
-      if (voter.gate().stage() != Gate.Stage.SHUT && isLongIgnoredBy(letter)) {
+      if (voter.gate().stage() != Gate.Stage.SHUT
+          && voter.log.roster().names(letter.from().id())
+          && isLongIgnoredBy(letter)) {
         startOver(letter.from().address() + " counts another process in this one's place");
       }
     }

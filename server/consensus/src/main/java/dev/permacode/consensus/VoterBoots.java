@@ -44,6 +44,7 @@ final class VoterBoots {
 
   private Fence fence = Fence.NONE;
   private long changes;
+  private boolean hasMetAnotherRecord;
 
   VoterBoots(Voter voter) {
     this.voter = voter;
@@ -61,8 +62,9 @@ final class VoterBoots {
       fence = fence.followedBy(told.number(), fence.at(), withOwn());
     } else if (told.number() > fence.number()) {
       adopt(told);
-    } else if (fence.isOfAnotherRecordThan(told)) {
+    } else if (!hasMetAnotherRecord && fence.isOfAnotherRecordThan(told)) {
       // This one may be the sleeper, and then knows only runs that are long gone.
+      hasMetAnotherRecord = true;
       latest.clear();
     }
   }
@@ -76,11 +78,18 @@ final class VoterBoots {
     }
   }
 
-  /** A fence that it has passed already is older than what it has heard since. */
+  /**
+   * A fence that it has passed already is older than what it has heard since. And a voter that is
+   * new or at its gate may have missed the runs that have followed those which the fence names.
+   */
   private void adopt(Fence later) {
     fence = later;
-    if (later.number() > Register.fencesBefore(voter.log.term())) {
-      latest.clear();
+    hasMetAnotherRecord = false;
+    if (later.number() <= Register.fencesBefore(voter.log.term())) {
+      return;
+    }
+    latest.values().removeIf(it -> !later.names(it.peer.id(), it.boot));
+    if (voter.gate().stage() != Gate.Stage.SHUT && voter.log.roster().names(voter.id())) {
       later
           .runs()
           .forEach(it -> note(new Peer(it.voter(), it.address().toAddress()), it.boot(), false));
@@ -127,9 +136,13 @@ final class VoterBoots {
     return List.copyOf(latest.values());
   }
 
-  /** Several voters may have had the address. */
+  /**
+   * Several voters may have had the address. One that takes no part tells of none, since no gate
+   * would come to it and put that right.
+   */
   List<Run> at(Address address) {
-    return all().stream().filter(it -> it.peer.address().equals(address)).toList();
+    boolean takesPart = voter.gate().stage() != Gate.Stage.SHUT && voter.trouble().isEmpty();
+    return all().stream().filter(it -> takesPart && it.peer.address().equals(address)).toList();
   }
 
   boolean isSuperseded(Peer peer, long boot) {

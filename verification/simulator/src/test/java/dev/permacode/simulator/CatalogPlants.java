@@ -31,12 +31,12 @@ final class CatalogPlants {
               "test LatestTest aLeaderThatWasReplacedInItsSleepDoesNotAnswer",
               new Edit(
                   "server.leader.Leader",
-                  "office.barrier(); catalog.requireNamed(dictionary,",
+                  "ruleOutASuccessor(); catalog.requireNamed(dictionary,",
                   "catalog.requireNamed(dictionary,")),
           new Plant(
               "a leader that counts a replaced voter says what is latest",
               "test ReplacedProcessTest aLeaderThatStillCountsTheOldVoterCallsNothingTheLatest",
-              new Edit("server.leader.Leader", "succession.refuseIfSucceeded();", "")),
+              new Edit("server.leader.Leader", "succession.ruleOut();", "office.barrier();")),
           new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",

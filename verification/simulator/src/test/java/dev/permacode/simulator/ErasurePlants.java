@@ -98,9 +98,9 @@ final class ErasurePlants {
               "a leader renews a lease without a majority",
               "test LeasesTest aLeaderThatIsCutOffRenewsNoLease",
               new Edit(
-                  "server.leader.DecodeLeases",
-                  "office.barrier(); Optional<ListWatch.Look> look",
-                  "Optional<ListWatch.Look> look")),
+                  "server.leader.Leader",
+                  "leaseEnds.noteGrant(request); ruleOutASuccessor();",
+                  "leaseEnds.noteGrant(request);")),
           new Plant(
               "a rename does not wait for a node that it has not reached",
               "test LeasesTest norIsAnOldNameResolved",

@@ -17,6 +17,25 @@ import org.junit.jupiter.api.Test;
 
 /** A fence in the witness stands in for the voters that a restarted one can't hear. */
 class FenceTest {
+  @Test
+  void aNewVoterFollowsALeaderThatHasRestartedSinceTheLastFence() {
+    Stories.tell(
+        3,
+        1,
+        cluster -> {
+          List<LogNode> voters = cluster.voters();
+          voters.forEach(LogNode::losePower);
+          voters.subList(0, 2).forEach(LogNode::start);
+          cluster.commit(1);
+          voters.forEach(LogNode::losePower);
+          voters.forEach(LogNode::start);
+          cluster.settle(3);
+
+          cluster.replace(voters.getLast(), cluster.nodes.getLast());
+          cluster.settle(3);
+        });
+  }
+
   private static final Duration SOON = Duration.ofSeconds(10);
 
   @Test

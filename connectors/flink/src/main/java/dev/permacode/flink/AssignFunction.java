@@ -2,6 +2,7 @@ package dev.permacode.flink;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,19 +10,26 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.table.annotation.DataTypeHint;
+import org.apache.flink.table.annotation.FunctionHint;
 import org.apache.flink.table.data.StringData;
-import org.apache.flink.table.functions.AsyncScalarFunction;
+import org.apache.flink.table.functions.AsyncTableFunction;
 import org.apache.flink.table.functions.FunctionContext;
+import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code permacode_assign(dictionary, mark, id)} for Flink SQL: the id's code, which it is given if
- * it has none. The planner never folds an asynchronous function, so {@code EXPLAIN} adds nothing.
+ * {@code LATERAL TABLE(permacode_assign(dictionary, mark, id))} for Flink SQL: one row with the
+ * id's code, which it is given if it has none. Planning never calls a table function, so {@code
+ * EXPLAIN} adds nothing.
+ *
+ * <p>It must not be an {@code AsyncScalarFunction}: Flink 2.2.1 turns the nulls of every column
+ * beside one into values (journal/bugs/flink-sql-turns-nulls-into-values.md).
  *
  * <p>A function has no state, so the query says which codes its output already has: a mark, or the
  * dictionary's identity. The cluster is named by the job's global parameters.
  */
-public final class AssignFunction extends AsyncScalarFunction {
+@FunctionHint(output = @DataTypeHint("ROW<code BIGINT>"))
+public final class AssignFunction extends AsyncTableFunction<Row> {
   private static final long serialVersionUID = 1L;
   private static final String CLUSTER = "permacode.cluster";
   private static final String CREDENTIAL = "permacode.credential";
@@ -44,7 +52,7 @@ public final class AssignFunction extends AsyncScalarFunction {
 
   /** By its bytes: as a Java string, two ids that are not UTF-8 could become one. */
   public void eval(
-      CompletableFuture<Long> result,
+      CompletableFuture<Collection<Row>> result,
       String dictionary,
       String mark,
       @DataTypeHint(value = "STRING", bridgedTo = StringData.class) @Nullable StringData id) {
@@ -52,21 +60,29 @@ public final class AssignFunction extends AsyncScalarFunction {
   }
 
   public void eval(
-      CompletableFuture<Long> result, String dictionary, String mark, @Nullable Long id) {
+      CompletableFuture<Collection<Row>> result,
+      String dictionary,
+      String mark,
+      @Nullable Long id) {
     pass(codesOf(dictionary, mark).codeOf(id == null ? null : id.toString()), result);
   }
 
   public void eval(
-      CompletableFuture<Long> result, String dictionary, String mark, byte @Nullable [] id) {
+      CompletableFuture<Collection<Row>> result,
+      String dictionary,
+      String mark,
+      byte @Nullable [] id) {
     pass(codesOf(dictionary, mark).codeOf(id), result);
   }
 
-  private static void pass(CompletableFuture<@Nullable Long> code, CompletableFuture<Long> result) {
+  /** A null code is a row too: with none, the join would drop the id's row. */
+  private static void pass(
+      CompletableFuture<@Nullable Long> code, CompletableFuture<Collection<Row>> result) {
     var unused =
         code.whenComplete(
             (value, failure) -> {
               if (failure == null) {
-                result.complete(value);
+                result.complete(List.of(Row.of(value)));
               } else {
                 result.completeExceptionally(failure);
               }

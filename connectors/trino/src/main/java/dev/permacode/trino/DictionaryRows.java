@@ -3,6 +3,7 @@ package dev.permacode.trino;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Rule;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.airlift.slice.Slices;
@@ -93,25 +94,38 @@ final class DictionaryRows {
   private List<Entry> entriesOf(List<byte[]> texts, DictionaryColumn key) {
     Strings cells = new Strings();
     texts.forEach(text -> cells.add(text, 0, text.length));
-    Codes codes = snapshot.find(cells);
+    boolean isBySpelling = key.equals(DictionaryColumn.SPELLING);
+    // A scan has every value as it is held, even one that the rule now reads as null or invalid.
+    Codes codes = (isBySpelling ? snapshot : snapshot.under(Rule.DEFAULT)).find(cells);
     int[] rows = IntStream.range(0, texts.size()).filter(codes::has).toArray();
-    if (key.equals(DictionaryColumn.SPELLING)) {
+    if (isBySpelling) {
       List<Entry> found = entriesOf(IntStream.of(rows).mapToLong(codes::get).toArray());
       return IntStream.range(0, rows.length)
           .mapToObj(i -> new Entry(found.get(i).code, found.get(i).value, texts.get(rows[i])))
           .toList();
     }
-    Strings values = snapshot.values(cells, _ -> {});
-    if (!IntStream.of(rows).allMatch(row -> values.equal(row, cells, row))) {
-      // No row would match, and the count would be silently low.
+    refuseOtherSpellings(cells, codes);
+    return IntStream.of(rows)
+        .mapToObj(row -> new Entry(codes.get(row), texts.get(row), null))
+        .toList();
+  }
+
+  /** No row would match such a key, and the count would be silently low. */
+  private void refuseOtherSpellings(Strings keys, Codes asHeld) {
+    Strings values = snapshot.values(keys, _ -> {});
+    int[] respelled =
+        IntStream.range(0, keys.count())
+            .filter(row -> !asHeld.has(row) && !values.isNull(row) && !values.equal(row, keys, row))
+            .toArray();
+    Strings others = new Strings();
+    others.addChosen(keys, respelled, 0, respelled.length);
+    if (respelled.length > 0
+        && IntStream.range(0, respelled.length).anyMatch(snapshot.find(others)::has)) {
       throw new TrinoException(
           StandardErrorCode.GENERIC_USER_ERROR,
           "A key is another spelling of a value of %s. Compare it with the column spelling, which reads it as a load does."
               .formatted(snapshot));
     }
-    return IntStream.of(rows)
-        .mapToObj(row -> new Entry(codes.get(row), texts.get(row), null))
-        .toList();
   }
 
   private static byte @Nullable [] bytesOf(Strings strings, int row) {

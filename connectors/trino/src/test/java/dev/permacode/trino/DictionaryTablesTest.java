@@ -236,6 +236,27 @@ final class DictionaryTablesTest {
     assertThat(rows("SELECT to_hex(bytes) FROM odd WHERE code = 10")).containsExactly("[FF]");
   }
 
+  @Test
+  void aLookupFindsWhatAScanDoesAfterAValueIsGivenUp(@TempDir Path folder) throws Exception {
+    create("junk", "--as", "bytes").load(Strings.of(List.of("7", "unknown", "guest")));
+    cluster
+        .cli(folder)
+        .run("alter", "junk", "--as=integer", "--null=unknown", "--max-invalid=50%")
+        .succeeded();
+    List<String> all = rows("SELECT * FROM junk");
+
+    assertThat(all).hasSize(3);
+    for (String lookup :
+        List.of(
+            "junk WHERE value IN ('7', 'unknown', 'guest', 'absent', '')",
+            "junk WHERE bytes IN (X'37', to_utf8('unknown'), to_utf8('guest'))",
+            "(VALUES '7', 'unknown', 'guest') t(v) JOIN junk ON value = v")) {
+      assertThat(rows("SELECT value, code FROM " + lookup)).as(lookup).isEqualTo(all);
+    }
+    assertThat(rows("SELECT value FROM junk WHERE spelling IN ('07', 'unknown', 'guest')"))
+        .containsExactly("[7]");
+  }
+
   /** A clause that gives Trino the rows of the command's table. */
   private static String asTables(Path folder, String groups) throws Exception {
     List<String> cells = new ArrayList<>();

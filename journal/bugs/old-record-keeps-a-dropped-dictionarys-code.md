@@ -48,3 +48,6 @@ The record is of the last version that the catalog had noted as witnessed. So th
 - The drop was made under format 5, which kept only the highest code. A record made from that is in no history, so it could stop the live copy that had replaced the dropped one. That was reasoned out, and not tried.
 - The codes are from a history that this catalog had itself lost, and has not been resumed after. It has no version of them to write.
 - The disks go back before any leader has written the record again.
+
+**What it costs.** A tester (a model) rehearsed a restore in a second cluster with a witness of its own, loaded three values, and dropped it. That cluster later took the original's witness, and wrote the rehearsal's record there. The original was only two codes on, so it stopped until a `resume --after`, which 0.6.0 did not need.
+Forgetting these records when a witness is given up would end that, but then a witness that replaces a lost one would not learn them. The stop was kept, since the rehearsal did give those codes to other strings.

@@ -137,7 +137,8 @@ final class Opened {
   long lastErasure() {
     Reply.Versions newest = newest(false);
     if (newest.lastErasure() < 0) {
-      throw PermacodeException.invalid(
+      throw new PermacodeException(
+          PermacodeException.Kind.HALTED,
           "'%s' is a restore that can't tell when its original is erased from, so a copy of its values can't be kept up to date. Use the original, or resume it."
               .formatted(spec().name()));
     }

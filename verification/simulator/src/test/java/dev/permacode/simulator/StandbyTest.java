@@ -59,6 +59,21 @@ class StandbyTest extends OperatedCluster {
     at.call(it -> assertThatThrownBy(() -> work.apply(it)).hasMessageContaining(why));
   }
 
+  /** A follower waits out that kind, as it must between a {@code replace} and its resume. */
+  @Test
+  void itTellsOfNoLastErasureUntilItIsResumed() {
+    load(IDS, "ann");
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+
+    standby.call(
+        it ->
+            assertThatThrownBy(() -> it.dictionary(IDS).lastErasure())
+                .hasFieldOrPropertyWithValue("kind", PermacodeException.Kind.HALTED));
+    long resumed = standby.call(it -> it.resume(IDS)).version();
+    assertThat(standby.<Long>call(it -> it.dictionary(IDS).lastErasure())).isEqualTo(resumed);
+  }
+
   @Test
   void itRefusesEvenAnErasureThatFindsNothing() {
     load(IDS, "ann");

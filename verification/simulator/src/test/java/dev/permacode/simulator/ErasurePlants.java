@@ -50,8 +50,16 @@ final class ErasurePlants {
               "test LostErasuresTest aNewWitnessGetsEveryListFromTheCatalog",
               new Edit("server.leader.ErasureKeeper", "writeLists(spec, listing);", "")),
           new Plant(
-              "a lacked list is forgotten while the witness is down",
-              "test StoppedDecodesTest andARestartWhileTheWitnessIsDown",
+              "a listing that has yet to end is taken for an empty one",
+              "test StoppedDecodesTest aWitnessThatIsSlowOrAwayIsNotTakenForOneWithNoLists",
+              new Edit("server.leader.DecodeLeases", "hasRead || doVotersVouch()", "true")),
+          new Plant(
+              "one voter that has not restarted vouches for the catalog",
+              "test StoppedDecodesTest oneVoterThatHasRunOnDoesNotVouchForTwoOldDisks",
+              new Edit("server.leader.DecodeLeases", "matched > voters.size() / 2", "matched > 0")),
+          new Plant(
+              "a lacked list is forgotten once the witness has lost it",
+              "test StoppedDecodesTest ifTheWitnessLosesTheListOnlyAnOperatorsWordBringsTheValueBack",
               new Edit(
                   "server.leader.ListGaps", "lists.addAll(catalog.lackedLists(spec.id()));", "")),
           new Plant(

@@ -351,14 +351,15 @@ class LostErasuresTest extends OperatedCluster {
   }
 
   @Test
-  void aLeaderThatStartsWithoutTheWitnessDecodesAndWritesTheListsOnceItIsBack() {
+  void aClusterThatStartsWithoutTheWitnessDecodesAndWritesTheListsOnceItIsBack() {
     erase("ann");
     cluster.witness.files().keySet().removeAll(lists());
     cluster.witness.setHealth(Health.FAILING);
     restore(scene.copyDisks());
-    assertOnlyAnnIsErased();
+    assertThat(failure(Kind.UNAVAILABLE, LostErasuresTest::decodeAnn)).contains("witness");
 
     cluster.witness.setHealth(Health.SOUND);
+    assertOnlyAnnIsErased();
     scene.awaitStatus(status -> status.problems().isEmpty());
     assertThat(lists()).hasSize(1);
   }

@@ -109,6 +109,63 @@ class StoppedDecodesTest extends OperatedCluster {
     assertNoneGetsIt(reads);
   }
 
+  /** The witness's record names only the last list, so the first needs a listing. */
+  @ParameterizedTest
+  @CsvSource({"false, SOUND", "true, SOUND", "false, FAILING", "false, HANGING", "true, UNMOUNTED"})
+  void aWitnessThatIsSlowOrAwayIsNotTakenForOneWithNoLists(boolean areCopies, Health health) {
+    erase("ann");
+    erase("bob");
+    cluster.witness.slowDown(Duration.ofSeconds(1));
+    cluster.witness.setHealth(health);
+    restore(old.stream().map(it -> areCopies ? it.copied() : it).toList());
+    assertNoneGetsAnnForSeconds(20);
+
+    cluster.witness.slowDown(Duration.ZERO);
+    cluster.witness.setHealth(Health.SOUND);
+    assertThat(call(it -> decode(it, ANN)).isNull(0)).isTrue();
+  }
+
+  private void assertNoneGetsAnnForSeconds(int seconds) {
+    List<CompletableFuture<Boolean>> reads = new ArrayList<>();
+    for (int i = 0; i < 2 * seconds; i++) {
+      reads.addAll(askEveryNodeForAnn());
+      scene.world.runFor(Duration.ofMillis(500));
+    }
+    assertNoneGetsIt(reads);
+  }
+
+  @Test
+  void oneVoterThatHasRunOnDoesNotVouchForTwoOldDisks() {
+    List<Host> others = cluster.hosts().subList(1, 3);
+    scene.host(0).process().pause();
+    others.forEach(other -> cluster.network.cut(other.name(), scene.host(0).name()));
+    scene.world.runFor(A_WHILE);
+    erase("ann");
+    cluster.witness.setHealth(Health.FAILING);
+    IntStream.of(1, 2).forEach(node -> scene.host(node).stopWith(old.get(node)));
+    others.forEach(other -> cluster.network.mend(other.name(), scene.host(0).name()));
+    scene.host(0).process().resume();
+    others.forEach(Host::startIfDown);
+
+    assertNoneGetsAnnForSeconds(20);
+    assertThat(cluster.leader()).isPresent();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "HANGING", "UNMOUNTED"})
+  void aLeadersRestartWhileTheWitnessIsAwayStopsNoDecodes(Health trouble) {
+    erase("ann");
+    cluster.witness.setHealth(trouble);
+    Host leader = cluster.leader().orElseThrow();
+    leader.losePower();
+    scene.world.runFor(Duration.ofSeconds(5));
+    leader.startIfDown();
+    scene.world.runFor(A_WHILE);
+
+    assertBobDecodesPromptly();
+    assertNoneGetsIt(askEveryNodeForAnn());
+  }
+
   @Test
   void itStaysHiddenWithoutTheLeaderAndTheWitness() {
     loseAnErasure();
@@ -165,9 +222,12 @@ class StoppedDecodesTest extends OperatedCluster {
   void aWitnessInTroubleHoldsUpNoOtherDecode(Health trouble) {
     load(IDS, "cy");
     restore(old);
+    assertThat(call(it -> decode(it, BOB)).text(0)).isEqualTo("bob");
     cluster.witness.setHealth(trouble);
-    restore(scene.copyDisks());
+    assertBobDecodesPromptly();
+  }
 
+  private void assertBobDecodesPromptly() {
     for (int i = 0; i < 10; i++) {
       long start = scene.world.nanos();
       assertThat(call(it -> decode(it, BOB)).text(0)).isEqualTo("bob");

@@ -1,6 +1,7 @@
 package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
 /**
  * Tells the nodes for how long they may decode, and which erasures' lists they must hide meanwhile.
  * It tells {@code status} whatever stands in the way.
+ *
+ * <p>The catalog may be from old disks, and lack erasures. So a leader lets nothing decode until it
+ * has read the witness, or the voters have shown that they can have forgotten nothing.
  */
 public final class DecodeLeases {
   private static final System.Logger LOG = System.getLogger(DecodeLeases.class.getName());
@@ -36,7 +40,11 @@ public final class DecodeLeases {
   private static final String LACKS_DATED =
       "The dictionary has lost an erasure by an earlier release, which wrote no list, so any value may be an erased one. Put the newest folders back, or resume it with --erase-again and repeat the erasure.";
 
+  private static final String UNREAD =
+      "The leader has yet to read the witness, which tells whether the catalog lacks an erasure, as after a restore of the disks. See 'permacode status'.";
+
   private final Office office;
+  private final Pulses pulses;
   private final Catalog catalog;
   private final WitnessKeeper witness;
   private final ErasureFiles files;
@@ -47,8 +55,12 @@ public final class DecodeLeases {
   /** The lists that a node has asked for and that the last read failed on, with the reason. */
   private final Map<CatalogRequest.ReadList, String> unreadable = new ConcurrentHashMap<>();
 
-  DecodeLeases(Office office, WitnessKeeper witness, ErasureFiles files, ListWatch watch) {
+  private volatile boolean votersHaveVouched;
+
+  DecodeLeases(
+      Office office, Pulses pulses, WitnessKeeper witness, ErasureFiles files, ListWatch watch) {
     this.office = office;
+    this.pulses = pulses;
     this.catalog = office.catalog;
     this.witness = witness;
     this.files = files;
@@ -62,13 +74,15 @@ public final class DecodeLeases {
     Optional<ListWatch.Look> look =
         watch.renewedIfOlder(RECENT, watch.last().isEmpty() ? ListWatch.LONG_PATIENCE : PATIENCE);
     witness.awaitFirstRound();
+    Optional<ErasureFiles.Listing> listed = watch.lastSound();
+    boolean hasRead = listed.isPresent() && witness.hasJudged();
+    boolean lacksNoneIfOpen = hasRead || doVotersVouch();
     synchronized (catalog) {
       if (!catalog.has(dictionary)) {
         return Lease.OF_A_DROPPED_ONE;
       }
       DictionarySpec spec = catalog.topology().layout(dictionary).spec();
-      ErasureFiles.Listing listing =
-          look.map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY);
+      ErasureFiles.Listing listing = listed.orElse(ErasureFiles.Listing.EMPTY);
       Duration holds = Lease.LONGEST;
       boolean hasRival = catalog.state(dictionary).closure().filter(Closure::hasRival).isPresent();
       if (hasRival || catalog.state(dictionary).isUnresumedRestore()) {
@@ -84,9 +98,10 @@ public final class DecodeLeases {
             hasRival
                 ? "A dictionary that another cluster has stopped decodes only while the leader can read the witness, which tells of that cluster's erasures. See 'permacode status'."
                 : "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
-      } else if (catalog.state(dictionary).isStopped()
-          && gaps.lacksDated(spec, witness.otherHistories(false), listing)) {
-        whyNot = LACKS_DATED;
+      } else if (catalog.state(dictionary).isStopped()) {
+        whyNot = hasRead ? whyUnknown(spec, listing).orElse("") : UNREAD;
+      } else if (!lacksNoneIfOpen) {
+        whyNot = UNREAD;
       }
       long erasure = catalog.lastErasure(dictionary);
       return new Lease(
@@ -98,6 +113,26 @@ public final class DecodeLeases {
           ListGaps.toArray(gaps.lacked(spec, listing)),
           whyNot);
     }
+  }
+
+  /**
+   * Whether most voters have matched the witness since they last started. Whatever was confirmed
+   * later is in the log of one of those, and so no leader is elected without it.
+   */
+  private boolean doVotersVouch() {
+    if (!votersHaveVouched) {
+      pulses.awaitFirstRound();
+      List<Address> voters = office.consensus.voters();
+      long matched =
+          voters.stream()
+              .flatMap(voter -> pulses.healthAt(voter).stream())
+              .filter(Reply.Health::matchedWitness)
+              .count();
+      if (matched > voters.size() / 2) {
+        votersHaveVouched = true;
+      }
+    }
+    return votersHaveVouched;
   }
 
   public Reply.Blocks read(CatalogRequest.ReadList wanted) {

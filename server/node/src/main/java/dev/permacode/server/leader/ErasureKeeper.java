@@ -67,7 +67,7 @@ public final class ErasureKeeper {
     this.files = files;
     this.watch = new ListWatch(office, files);
     this.gaps = new ListGaps(catalog, witness);
-    this.leases = new DecodeLeases(office, witness, files, watch);
+    this.leases = new DecodeLeases(office, pulses, witness, files, watch);
     this.requests = new EraseRequests(office, pulses, witness, files, watch);
     this.settling = new SharedWork<>(office.scheduler);
   }
@@ -118,6 +118,10 @@ public final class ErasureKeeper {
   /** Whether it is known to lack an erasure that no list in the witness can bring back. */
   boolean lacksUnlisted(DictionarySpec spec, boolean isFreshRestore) {
     ErasureFiles.Listing listing = listForARequest();
+    if (!mayCommit(spec.id())) {
+      // A resume follows, after which a leader that can't read the witness goes by the catalog.
+      noteLacked(spec, listing);
+    }
     List<Reached> others = witness.otherHistories(isFreshRestore);
     Set<Long> lacked = gaps.lacked(spec, listing);
     if (isFreshRestore) {
@@ -229,13 +233,19 @@ public final class ErasureKeeper {
     return trouble.isEmpty();
   }
 
-  private void tend(DictionarySpec spec, ErasureFiles.Listing listing) {
-    long dictionary = spec.id();
+  /** Returns the lists that the catalog lacks, once it has noted them. */
+  private Set<Long> noteLacked(DictionarySpec spec, ErasureFiles.Listing listing) {
     Set<Long> lacked = gaps.lacked(spec, listing);
     lacked.removeAll(requests.beingErased);
-    if (!catalog.lackedLists(dictionary).containsAll(lacked)) {
-      office.propose(new Command.NoteLists(dictionary, ListGaps.toArray(lacked), new long[0]));
+    if (!catalog.lackedLists(spec.id()).containsAll(lacked)) {
+      office.propose(new Command.NoteLists(spec.id(), ListGaps.toArray(lacked), new long[0]));
     }
+    return lacked;
+  }
+
+  private void tend(DictionarySpec spec, ErasureFiles.Listing listing) {
+    long dictionary = spec.id();
+    Set<Long> lacked = noteLacked(spec, listing);
     if (!catalog.state(dictionary).isRestoring()) {
       writeLists(spec, listing);
     }

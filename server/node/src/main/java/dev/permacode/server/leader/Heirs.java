@@ -4,7 +4,6 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.server.witness.WitnessWatch;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -15,7 +14,7 @@ import java.util.function.Predicate;
  */
 record Heirs(Office office, Pulses pulses) {
   void handOverIfInTrouble(Address self) {
-    if (healthOf(self).filter(it -> !it.reachesWitness() || isOwnTrouble(it.trouble())).isEmpty()) {
+    if (pulses.healthAt(self).filter(it -> !it.reachesWitness() || isOwnTrouble(it.trouble())).isEmpty()) {
       return;
     }
     // A voter whose witness lags may only be showing the leader's trouble, or may have a copy.
@@ -35,7 +34,7 @@ record Heirs(Office office, Pulses pulses) {
     return office.consensus.voters().stream()
         .filter(
             voter ->
-                healthOf(voter)
+                pulses.healthAt(voter)
                     .filter(Reply.Health::reachesWitness)
                     .map(Reply.Health::trouble)
                     .filter(test)
@@ -43,8 +42,4 @@ record Heirs(Office office, Pulses pulses) {
         .toList();
   }
 
-  /** Nothing for a voter that is not heard from. */
-  private Optional<Reply.Health> healthOf(Address voter) {
-    return office.catalog.memberAt(voter).flatMap(member -> pulses.health(member.id()));
-  }
 }

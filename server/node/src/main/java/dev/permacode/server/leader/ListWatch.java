@@ -4,6 +4,7 @@ import dev.permacode.core.env.Signal;
 import dev.permacode.server.witness.ErasureFiles;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,6 +28,7 @@ final class ListWatch {
   private long begun;
   private long runningSinceNanos;
   private volatile Optional<Look> last = Optional.empty();
+  private volatile Optional<ErasureFiles.Listing> lastSound = Optional.empty();
 
   ListWatch(Office office, ErasureFiles files) {
     this.office = office;
@@ -37,6 +39,11 @@ final class ListWatch {
   /** The last that succeeded. */
   Optional<Look> last() {
     return last;
+  }
+
+  /** The last of the witness that the catalog has adopted, even if the cluster has moved since. */
+  Optional<ErasureFiles.Listing> lastSound() {
+    return lastSound;
   }
 
   /**
@@ -87,13 +94,13 @@ final class ListWatch {
   private boolean list(long number) {
     long start = office.scheduler.nanoTime();
     ErasureFiles.Listing listing = files.list();
-    last =
-        Optional.of(
-            new Look(
-                listing,
-                files.isIn(office.consensus.identity(), office.catalog.witness()),
-                number,
-                start));
+    long cluster = office.consensus.identity();
+    long identity = office.catalog.witness();
+    Set<Long> adopters = identity == 0 ? Set.of(cluster) : files.adoptersAs(identity);
+    if (!adopters.isEmpty()) {
+      lastSound = Optional.of(listing);
+    }
+    last = Optional.of(new Look(listing, adopters.contains(cluster), number, start));
     return true;
   }
 }

@@ -325,6 +325,11 @@ final class WitnessKeeper {
     return records.isPresent();
   }
 
+  /** Whether this leader has read the witness, and stopped what lacks something. */
+  boolean hasJudged() {
+    return round.hasJudged();
+  }
+
   /** Waits a moment for this leader's first try, which may show that the catalog is an old one. */
   void awaitFirstRound() {
     await(() -> last.request() > 0);

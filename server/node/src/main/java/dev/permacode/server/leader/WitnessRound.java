@@ -70,6 +70,7 @@ final class WitnessRound {
   private volatile Map<Long, Fork> forks = Map.of();
   private volatile List<Reached> judged = List.of();
   private volatile List<Reached> successors = List.of();
+  private volatile boolean hasJudged;
 
   /** The evictions that the last round has stopped dictionaries for, where they call for that. */
   private volatile Set<List<Object>> heeded = Set.of();
@@ -120,6 +121,9 @@ final class WitnessRound {
       lastRead = Optional.of(claims);
       List<Reached> lost = judge(before, withClaims(before.reachedWithKin(), before), rivals);
       heeded = evictionsIn(before.record());
+      if (identity == 0 || !WitnessFiles.adoptersOf(identity, all.own().listing()).isEmpty()) {
+        hasJudged = true;
+      }
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return Optional.empty();
       }
@@ -468,6 +472,11 @@ final class WitnessRound {
   Stream<Reached> lossOfEveryDictionary() {
     return losses.stream()
         .filter(it -> catalog.topology().layouts().isEmpty() && standing.lacks(it));
+  }
+
+  /** Whether a round has read the catalog's own witness, and stopped all that it calls for. */
+  boolean hasJudged() {
+    return hasJudged;
   }
 
   List<Reached> judged() {

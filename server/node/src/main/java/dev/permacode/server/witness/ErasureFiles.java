@@ -74,11 +74,9 @@ public final class ErasureFiles {
     return new Listing(folder.names());
   }
 
-  /**
-   * Whether this is the witness that the cluster has adopted. An unmounted folder lists nothing.
-   */
-  public boolean isIn(long cluster, long identity) {
-    return identity == 0 || witness.names().contains(WitnessFiles.labelOf(cluster, identity));
+  /** The clusters that know this witness by that identity. An unmounted folder has none. */
+  public Set<Long> adoptersAs(long identity) {
+    return WitnessFiles.adoptersOf(identity, witness.names());
   }
 
   public ErasureList read(long origin, long id) {

@@ -177,6 +177,14 @@ public final class WitnessFiles {
     return "%016x-%016x%s".formatted(cluster, identity, LABEL);
   }
 
+  /** The clusters that have labelled a witness which has these files with that identity. */
+  public static Set<Long> adoptersOf(long identity, Set<String> names) {
+    return names.stream()
+        .filter(name -> isOne(name) && name.equals(labelOf(clusterOf(name), identity)))
+        .map(WitnessFiles::clusterOf)
+        .collect(Collectors.toSet());
+  }
+
   public Set<String> list() {
     return store.names().stream()
         .filter(WitnessFiles::isOne)

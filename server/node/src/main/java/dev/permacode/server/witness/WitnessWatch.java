@@ -53,6 +53,7 @@ public final class WitnessWatch {
   private volatile Map<Long, Long> overruled = Map.of();
   private volatile String trouble = "";
   private volatile boolean leaderCannotWrite;
+  private volatile boolean hasMatched;
   private volatile Optional<Deadline> reading = Optional.empty();
 
   /** Runs from the start of the last look that reached the cluster's witness. */
@@ -110,6 +111,7 @@ public final class WitnessWatch {
   private String look(WitnessFiles files) {
     Deadline fromNow = new Deadline(scheduler, PROOF_LASTS);
     identity = catalog.witness();
+    boolean hadRejoined = consensus.rejoined();
     WitnessFiles.Contents contents = files.read(consensus.identity(), 0);
     overruled = standing.firstOverruled(contents.reached());
     if (identity != 0 && !contents.vouchesAs(identity)) {
@@ -117,6 +119,9 @@ public final class WitnessWatch {
     }
     seen = standing.furthestHeld(contents.reached());
     lastSeen = standing.lastSeen(contents.reached());
+    if (hadRejoined && !hasMatched) {
+      hasMatched = holdsAll(contents.reached());
+    }
     if (leaderCannotWrite) {
       files.tryWriting(contents, scheduler.randomLong());
     }
@@ -126,6 +131,17 @@ public final class WitnessWatch {
       expected = new Deadline(scheduler, PATIENCE);
     }
     return expected.passed() ? "Its witness " + witness + IS_BEHIND : "";
+  }
+
+  private boolean holdsAll(List<Reached> records) {
+    synchronized (catalog) {
+      return records.stream().noneMatch(it -> catalog.has(it.dictionary()) && standing.lacks(it));
+    }
+  }
+
+  /** Whether this process has once seen that its catalog had all that the witness had confirmed. */
+  public boolean hasMatched() {
+    return hasMatched;
   }
 
   /**

@@ -68,6 +68,7 @@ final class FakeNodes {
         space,
         false,
         List.of(),
+        false,
         false);
   }
 

@@ -66,6 +66,7 @@ class ShardRoomTest {
             new Reply.Space(0, List.of(), 32 << 20, false, List.of()),
             false,
             List.of(),
+            false,
             false));
   }
 

@@ -99,6 +99,7 @@ class StatusReportTest {
         Reply.Space.NONE,
         false,
         List.of(),
+        false,
         false);
   }
 

@@ -51,8 +51,15 @@ final class ErasurePlants {
               new Edit("server.leader.ErasureKeeper", "writeLists(spec, listing);", "")),
           new Plant(
               "a listing that has yet to end is taken for an empty one",
-              "test StoppedDecodesTest aWitnessThatIsSlowOrAwayIsNotTakenForOneWithNoLists",
-              new Edit("server.leader.DecodeLeases", "hasRead || doVotersVouch()", "true")),
+              "test StoppedDecodesTest aSlowWitnessIsNotTakenForOneWithNoLists",
+              new Edit("server.leader.DecodeLeases", "isStopped || !votersVouch", "false")),
+          new Plant(
+              "a lease from the witness passes over a lost list",
+              "test LostErasuresTest evenForANodeThatHearsNoLeader",
+              new Edit(
+                  "server.witness.Tidings",
+                  "lists.addAll(erasures.lost(own.getFirst().origin()));",
+                  "")),
           new Plant(
               "one voter that has not restarted vouches for the catalog",
               "test StoppedDecodesTest oneVoterThatHasRunOnDoesNotVouchForTwoOldDisks",
@@ -107,8 +114,9 @@ final class ErasurePlants {
               "test LeasesTest aLeaderThatIsCutOffRenewsNoLease",
               new Edit(
                   "server.leader.Leader",
-                  "leaseEnds.noteGrant(request); ruleOutASuccessor();",
-                  "leaseEnds.noteGrant(request);")),
+                  "ruleOutASuccessor(); return erasures",
+                  "return erasures"),
+              new Edit("server.leader.DecodeLeases", "matched > voters.size() / 2", "matched > 0")),
           new Plant(
               "a rename does not wait for a node that it has not reached",
               "test LeasesTest norIsAnOldNameResolved",

@@ -473,6 +473,15 @@ class LostErasuresTest extends OperatedCluster {
 
   @Test
   void aListThatCannotBeWrittenAgainWholeCountsAsLost() {
+    restoreAfterAListIsLost(false);
+  }
+
+  @Test
+  void evenForANodeThatHearsNoLeader() {
+    restoreAfterAListIsLost(true);
+  }
+
+  private void restoreAfterAListIsLost(boolean withNoLeader) {
     List<Drive.Image> old = scene.copyDisks();
     load(IDS, PERSON);
     backUp(IDS);
@@ -488,7 +497,15 @@ class LostErasuresTest extends OperatedCluster {
 
     foundAnotherCluster();
     restoreBackupAs(IDS);
+    if (withNoLeader) {
+      scene.world.runFor(A_WHILE);
+      scene.host(0).losePower();
+      scene.host(1).losePower();
+      scene.host(2).losePower();
+      scene.host(2).startIfDown();
+    }
     failure(Kind.UNAVAILABLE, it -> decode(it, 3, 3));
+    cluster.hosts().forEach(Host::startIfDown);
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 3))).contains("--erase-again");
     call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(3), false));
     assertOnlyAnnIsErased();

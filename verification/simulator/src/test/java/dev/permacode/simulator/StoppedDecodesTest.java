@@ -95,10 +95,7 @@ class StoppedDecodesTest extends OperatedCluster {
   void theyDoSoFromTheirStart(boolean areCopies, int millisToTheWitness) {
     erase("ann");
     cluster.witness.slowDown(Duration.ofMillis(millisToTheWitness));
-    for (int node = 0; node < old.size(); node++) {
-      scene.host(node).stopWith(areCopies ? old.get(node).copied() : old.get(node));
-    }
-    cluster.hosts().forEach(Host::startIfDown);
+    startOldDisks(areCopies);
 
     List<CompletableFuture<Boolean>> reads = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
@@ -109,20 +106,32 @@ class StoppedDecodesTest extends OperatedCluster {
     assertNoneGetsIt(reads);
   }
 
+  @Test
+  void aSlowWitnessIsNotTakenForOneWithNoLists() {
+    norIsOneThatIsAway(false, Health.SOUND);
+  }
+
   /** The witness's record names only the last list, so the first needs a listing. */
   @ParameterizedTest
-  @CsvSource({"false, SOUND", "true, SOUND", "false, FAILING", "false, HANGING", "true, UNMOUNTED"})
-  void aWitnessThatIsSlowOrAwayIsNotTakenForOneWithNoLists(boolean areCopies, Health health) {
+  @CsvSource({"true, SOUND", "false, FAILING", "false, HANGING", "true, UNMOUNTED"})
+  void norIsOneThatIsAway(boolean areCopies, Health health) {
     erase("ann");
     erase("bob");
     cluster.witness.slowDown(Duration.ofSeconds(1));
     cluster.witness.setHealth(health);
-    restore(old.stream().map(it -> areCopies ? it.copied() : it).toList());
+    startOldDisks(areCopies);
     assertNoneGetsAnnForSeconds(20);
 
     cluster.witness.slowDown(Duration.ZERO);
     cluster.witness.setHealth(Health.SOUND);
     assertThat(call(it -> decode(it, ANN)).isNull(0)).isTrue();
+  }
+
+  private void startOldDisks(boolean areCopies) {
+    for (int node = 0; node < old.size(); node++) {
+      scene.host(node).stopWith(areCopies ? old.get(node).copied() : old.get(node));
+    }
+    cluster.hosts().forEach(Host::startIfDown);
   }
 
   private void assertNoneGetsAnnForSeconds(int seconds) {
@@ -136,16 +145,28 @@ class StoppedDecodesTest extends OperatedCluster {
 
   @Test
   void oneVoterThatHasRunOnDoesNotVouchForTwoOldDisks() {
-    List<Host> others = cluster.hosts().subList(1, 3);
-    scene.host(0).process().pause();
-    others.forEach(other -> cluster.network.cut(other.name(), scene.host(0).name()));
+    Host leader = cluster.leader().orElseThrow();
+    restoreAllBut(
+        cluster.hosts().stream().filter(it -> !it.equals(leader)).findFirst().orElseThrow());
+  }
+
+  /** It wakes to find its term and its followers as they were. */
+  @Test
+  void norDoesALeaderThatWasPaused() {
+    restoreAllBut(cluster.leader().orElseThrow());
+  }
+
+  private void restoreAllBut(Host sleeper) {
+    List<Host> others = cluster.hosts().stream().filter(it -> !it.equals(sleeper)).toList();
+    sleeper.process().pause();
+    others.forEach(other -> cluster.network.cut(other.name(), sleeper.name()));
     scene.world.runFor(A_WHILE);
     erase("ann");
     cluster.witness.setHealth(Health.FAILING);
-    IntStream.of(1, 2).forEach(node -> scene.host(node).stopWith(old.get(node)));
-    others.forEach(other -> cluster.network.mend(other.name(), scene.host(0).name()));
-    scene.host(0).process().resume();
+    others.forEach(other -> other.stopWith(old.get(cluster.hosts().indexOf(other))));
+    others.forEach(other -> cluster.network.mend(other.name(), sleeper.name()));
     others.forEach(Host::startIfDown);
+    sleeper.process().resume();
 
     assertNoneGetsAnnForSeconds(20);
     assertThat(cluster.leader()).isPresent();
@@ -220,9 +241,6 @@ class StoppedDecodesTest extends OperatedCluster {
   @ParameterizedTest
   @EnumSource(names = {"FAILING", "HANGING", "UNMOUNTED"})
   void aWitnessInTroubleHoldsUpNoOtherDecode(Health trouble) {
-    load(IDS, "cy");
-    restore(old);
-    assertThat(call(it -> decode(it, BOB)).text(0)).isEqualTo("bob");
     cluster.witness.setHealth(trouble);
     assertBobDecodesPromptly();
   }

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  * Tells the nodes for how long they may decode, and which erasures' lists they must hide meanwhile.
  * It tells {@code status} whatever stands in the way.
  *
- * <p>The catalog may be from old disks, and lack erasures. So a leader lets nothing decode until it
- * has read the witness, or the voters have shown that they can have forgotten nothing.
+ * <p>The catalog may be from old disks, and lack erasures. So a lease to decode rests on a recent
+ * listing of the witness, or on the voters' word that they can have forgotten nothing.
  */
 public final class DecodeLeases {
   private static final System.Logger LOG = System.getLogger(DecodeLeases.class.getName());
@@ -41,7 +41,7 @@ public final class DecodeLeases {
       "The dictionary has lost an erasure by an earlier release, which wrote no list, so any value may be an erased one. Put the newest folders back, or resume it with --erase-again and repeat the erasure.";
 
   private static final String UNREAD =
-      "The leader has yet to read the witness, which tells whether the catalog lacks an erasure, as after a restore of the disks. See 'permacode status'.";
+      "The leader has not read the witness lately, and only that tells whether the catalog lacks an erasure, as after a restore of the disks. See 'permacode status'.";
 
   private final Office office;
   private final Pulses pulses;
@@ -54,8 +54,6 @@ public final class DecodeLeases {
 
   /** The lists that a node has asked for and that the last read failed on, with the reason. */
   private final Map<CatalogRequest.ReadList, String> unreadable = new ConcurrentHashMap<>();
-
-  private volatile boolean votersHaveVouched;
 
   DecodeLeases(
       Office office, Pulses pulses, WitnessKeeper witness, ErasureFiles files, ListWatch watch) {
@@ -71,37 +69,38 @@ public final class DecodeLeases {
 
   /** Only a leader that has just ruled out a successor can say that nothing has changed. */
   public Lease lease(long dictionary) {
-    Optional<ListWatch.Look> look =
+    var _ =
         watch.renewedIfOlder(RECENT, watch.last().isEmpty() ? ListWatch.LONG_PATIENCE : PATIENCE);
     witness.awaitFirstRound();
-    Optional<ErasureFiles.Listing> listed = watch.lastSound();
-    boolean hasRead = listed.isPresent() && witness.hasJudged();
-    boolean lacksNoneIfOpen = hasRead || doVotersVouch();
+    Optional<ListWatch.Look> sound = watch.lastSound();
+    boolean hasJudged = witness.hasJudged();
+    boolean votersVouch = doVotersVouch();
     synchronized (catalog) {
       if (!catalog.has(dictionary)) {
         return Lease.OF_A_DROPPED_ONE;
       }
       DictionarySpec spec = catalog.topology().layout(dictionary).spec();
-      ErasureFiles.Listing listing = listed.orElse(ErasureFiles.Listing.EMPTY);
+      ErasureFiles.Listing listing =
+          sound.map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY);
       Duration holds = Lease.LONGEST;
+      boolean isStopped = catalog.state(dictionary).isStopped();
       boolean hasRival = catalog.state(dictionary).closure().filter(Closure::hasRival).isPresent();
+      String whyNot = "";
       if (hasRival || catalog.state(dictionary).isUnresumedRestore()) {
         // Only the witness tells of the erasures in the copy that takes loads.
-        holds =
-            look.filter(ListWatch.Look::isTheClusters)
-                .map(it -> Lease.LONGEST.minus(office.scheduler.since(it.startNanos())))
-                .orElse(Duration.ZERO);
+        holds = leftOf(sound.filter(it -> it.isTheClusters() && hasJudged));
+        if (!holds.isPositive()) {
+          whyNot =
+              hasRival
+                  ? "A dictionary that another cluster has stopped decodes only while the leader can read the witness, which tells of that cluster's erasures. See 'permacode status'."
+                  : "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
+        }
+      } else if (isStopped || !votersVouch) {
+        holds = leftOf(sound.filter(_ -> hasJudged));
+        whyNot = holds.isPositive() ? "" : UNREAD;
       }
-      String whyNot = "";
-      if (!holds.isPositive()) {
-        whyNot =
-            hasRival
-                ? "A dictionary that another cluster has stopped decodes only while the leader can read the witness, which tells of that cluster's erasures. See 'permacode status'."
-                : "A restore that is not resumed decodes only while the leader can read the witness, which tells of its original's erasures. See 'permacode status'.";
-      } else if (catalog.state(dictionary).isStopped()) {
-        whyNot = hasRead ? whyUnknown(spec, listing).orElse("") : UNREAD;
-      } else if (!lacksNoneIfOpen) {
-        whyNot = UNREAD;
+      if (whyNot.isEmpty() && isStopped) {
+        whyNot = whyUnknown(spec, listing).orElse("");
       }
       long erasure = catalog.lastErasure(dictionary);
       return new Lease(
@@ -117,22 +116,23 @@ public final class DecodeLeases {
 
   /**
    * Whether most voters have matched the witness since they last started. Whatever was confirmed
-   * later is in the log of one of those, and so no leader is elected without it.
+   * later is in the log of one of those, and so nobody leads without it. It is asked each time,
+   * since a leader may wake from a pause to voters that have gone back to its term.
    */
   private boolean doVotersVouch() {
-    if (!votersHaveVouched) {
-      pulses.awaitFirstRound();
-      List<Address> voters = office.consensus.voters();
-      long matched =
-          voters.stream()
-              .flatMap(voter -> pulses.healthAt(voter).stream())
-              .filter(Reply.Health::matchedWitness)
-              .count();
-      if (matched > voters.size() / 2) {
-        votersHaveVouched = true;
-      }
-    }
-    return votersHaveVouched;
+    List<Address> voters = office.consensus.voters();
+    long matched =
+        voters.stream()
+            .flatMap(voter -> pulses.healthAt(voter).stream())
+            .filter(Reply.Health::matchedWitness)
+            .count();
+    return matched > voters.size() / 2;
+  }
+
+  /** A lease that rests on a listing runs from that listing's start. */
+  private Duration leftOf(Optional<ListWatch.Look> look) {
+    return look.map(it -> Lease.LONGEST.minus(office.scheduler.since(it.startNanos())))
+        .orElse(Duration.ZERO);
   }
 
   public Reply.Blocks read(CatalogRequest.ReadList wanted) {

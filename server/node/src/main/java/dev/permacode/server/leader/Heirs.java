@@ -14,7 +14,10 @@ import java.util.function.Predicate;
  */
 record Heirs(Office office, Pulses pulses) {
   void handOverIfInTrouble(Address self) {
-    if (pulses.healthAt(self).filter(it -> !it.reachesWitness() || isOwnTrouble(it.trouble())).isEmpty()) {
+    if (pulses
+        .healthAt(self)
+        .filter(it -> !it.reachesWitness() || isOwnTrouble(it.trouble()))
+        .isEmpty()) {
       return;
     }
     // A voter whose witness lags may only be showing the leader's trouble, or may have a copy.
@@ -34,12 +37,12 @@ record Heirs(Office office, Pulses pulses) {
     return office.consensus.voters().stream()
         .filter(
             voter ->
-                pulses.healthAt(voter)
+                pulses
+                    .healthAt(voter)
                     .filter(Reply.Health::reachesWitness)
                     .map(Reply.Health::trouble)
                     .filter(test)
                     .isPresent())
         .toList();
   }
-
 }

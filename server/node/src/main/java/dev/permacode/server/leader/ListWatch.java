@@ -28,7 +28,7 @@ final class ListWatch {
   private long begun;
   private long runningSinceNanos;
   private volatile Optional<Look> last = Optional.empty();
-  private volatile Optional<ErasureFiles.Listing> lastSound = Optional.empty();
+  private volatile Optional<Look> lastSound = Optional.empty();
 
   ListWatch(Office office, ErasureFiles files) {
     this.office = office;
@@ -42,7 +42,7 @@ final class ListWatch {
   }
 
   /** The last of the witness that the catalog has adopted, even if the cluster has moved since. */
-  Optional<ErasureFiles.Listing> lastSound() {
+  Optional<Look> lastSound() {
     return lastSound;
   }
 
@@ -97,10 +97,11 @@ final class ListWatch {
     long cluster = office.consensus.identity();
     long identity = office.catalog.witness();
     Set<Long> adopters = identity == 0 ? Set.of(cluster) : files.adoptersAs(identity);
+    Optional<Look> look = Optional.of(new Look(listing, adopters.contains(cluster), number, start));
     if (!adopters.isEmpty()) {
-      lastSound = Optional.of(listing);
+      lastSound = look;
     }
-    last = Optional.of(new Look(listing, adopters.contains(cluster), number, start));
+    last = look;
     return true;
   }
 }

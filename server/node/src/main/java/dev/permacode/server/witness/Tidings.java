@@ -52,6 +52,8 @@ public final class Tidings {
       return Optional.empty();
     }
     Set<Long> lists = erasures.lists(own.getFirst().origin());
+    // A node can't read these, and so decodes only if its own history has them.
+    lists.addAll(erasures.lost(own.getFirst().origin()));
     own.stream().map(Reached::lastList).filter(id -> id != 0).forEach(lists::add);
     // Format 5 wrote no list, so the node must have that very version.
     long datedErasure =

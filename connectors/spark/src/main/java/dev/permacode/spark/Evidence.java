@@ -4,6 +4,7 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.InspectedFiles;
 import dev.permacode.spark.plan.Provenance;
+import dev.permacode.spark.plan.Provenance.OfTable;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,7 +33,9 @@ record Evidence(
     cells.lookups().stream()
         .flatMap(Marks::in)
         .forEach(mark -> all.marks.put(mark, "a lookup at version " + mark.version()));
-    cells.tables().forEach(it -> all.marks.put(it.mark(), "the table " + it.table()));
+    cells.tables().stream()
+        .filter(OfTable::isMarked)
+        .forEach(it -> all.marks.put(it.mark(), "the table " + it.table()));
     cells.breaks().forEach(node -> all.caveats.add("they come through " + node));
     return all;
   }

@@ -5,6 +5,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.MergedSets;
 import dev.permacode.spark.plan.Planner;
 import dev.permacode.spark.plan.Provenance;
+import dev.permacode.spark.plan.Provenance.FileKind;
+import dev.permacode.spark.plan.Provenance.OfTable;
 import dev.permacode.spark.plan.Provenance.Scan;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +35,8 @@ final class MergedMarks implements MergedSets.Check {
             .toList();
     ofScans.forEach(all::add);
     boolean isMarked = !all.marks().isEmpty();
-    if (call.isSparksOwn() && isMarked) {
+    List<OfTable> tables = call.sets().tables();
+    if (call.isSparksOwn() && (isMarked || !tables.isEmpty())) {
       throw PermacodeException.invalid(
           "Spark's own bitmap functions would miscount these bitmaps, which are in Roaring. Use"
               + " permacode_count, permacode_union_agg or permacode_intersect_agg.");
@@ -44,8 +47,17 @@ final class MergedMarks implements MergedSets.Check {
     if (all.marks().size() > 1) {
       all.checkMixes();
     }
-    if (isMarked && !Target.assumesSame(SparkSession.active())) {
-      ofScans.forEach(MergedMarks::requireMarks);
+    boolean hasLostFiles = tables.stream().anyMatch(it -> it.files().contains(FileKind.LOST));
+    if ((isMarked || hasLostFiles) && !Target.assumesSame(SparkSession.active())) {
+      ofScans.forEach(files -> refuseIfAny(files.doubts()));
+      refuseIfAny(
+          tables.stream()
+              .filter(it -> !it.isCovered())
+              .map(
+                  it ->
+                      "the mark of the table %s does not cover all of its files"
+                          .formatted(it.table()))
+              .toList());
     }
     return all.marks().keySet().stream()
         .mapToLong(mark -> DictionaryTag.of(mark.dictionary()))
@@ -55,21 +67,23 @@ final class MergedMarks implements MergedSets.Check {
 
   /**
    * Behind a checkpoint, a column's metadata may still refuse codes. A table's mark of no code may
-   * not, since the table keeps it when it is overwritten.
+   * not, since the table keeps it when it is overwritten. The mark of a table of the command's may,
+   * even once another program has compacted all of its files.
    */
   private static void addCopiedMarks(Provenance sets, Evidence all) {
     Evidence shown = new Evidence();
     shown.addShown(sets);
+    sets.tables().forEach(it -> shown.marks().putIfAbsent(it.mark(), "the table " + it.table()));
     shown.marks().keySet().removeIf(mark -> mark.vouchesUpTo() == 0);
     all.add(shown);
   }
 
-  private static void requireMarks(Evidence files) {
-    if (!files.doubts().isEmpty()) {
+  private static void refuseIfAny(List<String> doubts) {
+    if (!doubts.isEmpty()) {
       throw PermacodeException.invalid(
           ("These sets may be of several dictionaries or histories, since %s. If you know that they"
                   + " are of one, set spark.permacode.assumeSame.")
-              .formatted(files.doubts().get(0)));
+              .formatted(doubts.get(0)));
     }
   }
 }

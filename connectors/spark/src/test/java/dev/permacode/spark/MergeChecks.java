@@ -10,6 +10,7 @@ import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -235,6 +236,33 @@ class MergeChecks extends Checks {
       assertThat(Bitmaps.codes(cells.get(0))).as(way).containsExactly(1);
       assertThatThrownBy(() -> Bitmaps.or(cells.get(0), cells.get(1)), way)
           .hasMessageContaining("different dictionaries");
+    }
+  }
+
+  @Test
+  void aVouchForABitmapsCodesGoesByItsMark(@TempDir Path folder) throws Exception {
+    String other = client.create("other" + plain.name()).name();
+    SparkDictionary.open(spark, other).load(spark.sql("SELECT 'xia' AS id"), "id");
+    users()
+        .load(spark.sql("SELECT 'ann' AS id"), "id")
+        .frame()
+        .selectExpr("permacode_bitmap_agg(id_code) AS bitmap")
+        .write()
+        .parquet(folder + "/sets");
+    spark.read().parquet(folder + "/sets").createOrReplaceTempView("sets");
+    for (String codes :
+        List.of(
+            "explode(permacode_codes(bitmap)) AS code FROM sets",
+            "int(n) AS code FROM (SELECT permacode_union_agg(bitmap) AS b FROM sets) LATERAL VIEW explode(permacode_codes(b)) AS n",
+            "explode(permacode_codes((SELECT permacode_union_agg(bitmap) FROM sets))) AS code")) {
+      String decode = "SELECT permacode_decode(%s, '%s') FROM (SELECT " + codes + ")";
+      UnaryOperator<String> vouchedAs =
+          name -> decode.formatted("permacode_vouch(code, '" + name + "')", name);
+
+      assertAll(
+          refused("different dictionaries", vouchedAs.apply(other)),
+          refused("not verified", decode.formatted("code", plain.name())));
+      assertThat(spark.sql(vouchedAs.apply(plain.name())).head().getString(0)).isEqualTo("ann");
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Mark;
+import dev.permacode.client.tables.TableMark;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -192,12 +193,7 @@ class TableChecks extends MarkChecks {
 
   /** Has the command load ann into a table, which Spark's catalog then takes over. */
   private String tableOfTheCommand() throws Exception {
-    Path catalogs =
-        Files.write(
-            folder.resolve("catalogs.properties"),
-            List.of(
-                "spark.sql.catalog.lake.uri=jdbc:sqlite:" + folder + "/catalog.db",
-                "spark.sql.catalog.lake.warehouse=" + folder + "/warehouse"));
+    Path catalogs = catalogs();
     command(
         0, "export", plain.name(), "--out", "iceberg://lake/ads.labels", "--catalogs", catalogs);
     command(
@@ -212,7 +208,19 @@ class TableChecks extends MarkChecks {
         "--catalogs",
         catalogs);
     iceberg(ours, ours);
-    try (Stream<Path> files = Files.list(folder.resolve("warehouse/ads/coded/metadata"))) {
+    return takenOver("coded");
+  }
+
+  private Path catalogs() throws Exception {
+    return Files.write(
+        folder.resolve("catalogs.properties"),
+        List.of(
+            "spark.sql.catalog.lake.uri=jdbc:sqlite:" + folder + "/catalog.db",
+            "spark.sql.catalog.lake.warehouse=" + folder + "/warehouse"));
+  }
+
+  private String takenOver(String name) throws Exception {
+    try (Stream<Path> files = Files.list(folder.resolve("warehouse/ads/" + name + "/metadata"))) {
       Path newest =
           files
               .filter(it -> it.toString().endsWith(".metadata.json"))
@@ -220,10 +228,10 @@ class TableChecks extends MarkChecks {
               .orElseThrow();
       SparkSession.setActiveSession(spark);
       spark
-          .sql("CALL %s.system.register_table('ads.coded', '%s')".formatted(ICEBERG, newest))
+          .sql("CALL %s.system.register_table('ads.%s', '%s')".formatted(ICEBERG, name, newest))
           .collect();
     }
-    return ICEBERG + ".ads.coded";
+    return ICEBERG + ".ads." + name;
   }
 
   @Test
@@ -244,5 +252,65 @@ class TableChecks extends MarkChecks {
     spark.sql("INSERT INTO %s VALUES ('eve', 1, 1)".formatted(table));
     assertUnverified(spark.sql(codes), table);
     assertThat(decoded(spark.sql(codes + " VERSION AS OF " + ourSnapshot))).containsExactly("ann");
+  }
+
+  @Test
+  void theBitmapFunctionsGoByTheMarkOfATableOfTheCommands() throws Exception {
+    String coded = tableOfTheCommand();
+    command(
+        0,
+        "bitmap",
+        "iceberg://lake/ads.coded",
+        "--column=value_code",
+        "--since=all",
+        "--out=iceberg://lake/ads.sets",
+        "--catalogs",
+        catalogs());
+    String sets = takenOver("sets");
+    SqlFunctions.register(spark);
+    theirs.createTempView("forked");
+    copied(phone()).createTempView("phones");
+    String union = "permacode_union_agg(bitmap)";
+    String withPhones =
+        "(SELECT value_code FROM %s UNION ALL SELECT * FROM phones)".formatted(coded);
+    String aggregate = "permacode_bitmap_agg(value_code)";
+
+    assertThat(count(union, sets)).isEqualTo(1);
+    assertThat(count(aggregate, coded)).isEqualTo(1);
+    assertNotCounted(aggregate, withPhones, "different dictionaries");
+    assertNotCounted(
+        "permacode_and(bitmap, (SELECT permacode_bitmap_agg(id_code) FROM forked))", sets, FORKED);
+    assertThatThrownBy(() -> spark.sql("SELECT bitmap_count(bitmap) FROM " + sets).collect())
+        .hasMessageContaining("would miscount");
+    assertThat(spark.sql("SELECT %s FROM %s".formatted(aggregate, coded)).first().<byte[]>getAs(0))
+        .as("a cell with its tag")
+        .isEqualTo(spark.table(sets).first().<byte[]>getAs("bitmap"));
+
+    spark.sql(
+        "ALTER TABLE %s SET TBLPROPERTIES ('%s' = '%s')"
+            .formatted(sets, TableMark.KEY, markOf(theirs)));
+    assertNotCounted(union, sets, "does not cover all of its files");
+
+    // As in a folder, marked files don't merge with others, and unmarked ones do with each other.
+    spark.sql("INSERT INTO %s VALUES ('eve', 2, 2)".formatted(coded));
+    assertNotCounted(aggregate, coded, "assumeSame");
+    compactIceberg(coded);
+    assertThat(count(aggregate, coded)).isEqualTo(2);
+    assertNotCounted(aggregate, withPhones, "different dictionaries");
+
+    // A statement that rewrites files keeps their other rows, though its scan is planned early.
+    spark.sql(
+        "UPDATE %s SET code = 7 + permacode_count(permacode_or(NULL, NULL)) WHERE value = 'eve'"
+            .formatted(coded));
+    assertThat(spark.table(coded).select("code").as(Encoders.LONG()).collectAsList())
+        .containsExactlyInAnyOrder(1L, 7L);
+  }
+
+  private long count(String set, String from) {
+    return spark.sql("SELECT permacode_count(%s) FROM %s".formatted(set, from)).first().getLong(0);
+  }
+
+  private void assertNotCounted(String set, String from, String reason) {
+    assertThatThrownBy(() -> count(set, from), set + " of " + from).hasMessageContaining(reason);
   }
 }

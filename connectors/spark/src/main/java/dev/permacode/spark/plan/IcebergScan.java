@@ -4,6 +4,7 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.tables.Stamp;
 import dev.permacode.client.tables.TableMark;
 import dev.permacode.client.tables.UnitFile;
+import dev.permacode.spark.plan.Provenance.FileKind;
 import dev.permacode.spark.plan.Provenance.OfTable;
 import java.lang.reflect.Method;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.execution.datasources.v2.GroupBasedRowLevelOperationScanPlanning;
 import org.apache.spark.sql.execution.datasources.v2.V2ScanRelationPushDown;
 
 /**
@@ -48,7 +50,11 @@ final class IcebergScan {
 
   /**
    * Plans the scans of a query that reads such a table, which Spark would do only in its next step.
-   * The result must be the query that runs, or other files might be read.
+   * Every rule that traces a column calls this first, since an unplanned scan shows no mark. The
+   * result must be the query that runs, or other files might be read.
+   *
+   * <p>The two steps are in Spark's order: an {@code UPDATE} or a {@code MERGE} must read whole
+   * files.
    */
   static LogicalPlan withScansPlanned(LogicalPlan query) {
     return Catalyst.<LogicalPlan>list(query, "collectLeaves").stream()
@@ -56,25 +62,25 @@ final class IcebergScan {
                 leaf ->
                     leaf instanceof DataSourceV2Relation relation
                         && relation.table().properties().containsKey(TableMark.CODE_FIELDS))
-        ? V2ScanRelationPushDown.apply(query)
+        ? V2ScanRelationPushDown.apply(GroupBasedRowLevelOperationScanPlanning.apply(query))
         : query;
   }
 
-  /** Empty unless the table's mark covers every file that the node will read. */
+  /** Empty unless the node is a planned scan, and the table has a mark for the column. */
   static Optional<OfTable> markOf(LogicalPlan node, String column) {
     if (!(node instanceof DataSourceV2ScanRelation relation)
         || !relation.scan().getClass().getName().equals(CLASS)) {
       return Optional.empty();
     }
     try {
-      return markOf(relation.scan(), column).map(mark -> new OfTable(mark, relation.name()));
+      return markOf(relation.scan(), relation.name(), column);
     } catch (ReflectiveOperationException anotherRelease) {
       return Optional.empty();
     }
   }
 
   @SuppressWarnings("unchecked") // Iceberg's Table.properties has that type.
-  private static Optional<Mark> markOf(Object scan, String column)
+  private static Optional<OfTable> markOf(Object scan, String name, String column)
       throws ReflectiveOperationException {
     Object table = call(scan, "table");
     if (!((Map<?, ?>) call(table, "properties")).containsKey(TableMark.CODE_FIELDS)) {
@@ -85,15 +91,20 @@ final class IcebergScan {
     Map<String, String> properties = (Map<String, String>) call(table, "properties");
     Optional<Mark> mark = TableMark.ofField(properties, fieldIdOf(scan, column));
     if (mark.isEmpty()) {
-      return mark;
+      return Optional.empty();
     }
     Set<Optional<Stamp>> stamps = new HashSet<>();
     for (Object task : tasks) {
       stamps.add(UnitFile.at((String) call(call(task, "file"), "location")).map(UnitFile::stamp));
     }
     TableMark all = TableMark.parse(Objects.requireNonNull(properties.get(TableMark.KEY)));
-    return mark.filter(
-        own -> stamps.stream().allMatch(stamp -> stamp.isPresent() && !all.hasLost(stamp.get())));
+    Set<FileKind> kinds = stamps.stream().map(it -> kindOf(it, all)).collect(Collectors.toSet());
+    return Optional.of(new OfTable(mark.get(), name, kinds));
+  }
+
+  private static FileKind kindOf(Optional<Stamp> file, TableMark table) {
+    return file.map(stamp -> table.hasLost(stamp) ? FileKind.LOST : FileKind.COVERED)
+        .orElse(FileKind.FOREIGN);
   }
 
   /** In the scan's own schema, which is an older one if it travels in time. 0 is no field's id. */

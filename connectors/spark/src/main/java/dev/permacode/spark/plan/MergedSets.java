@@ -61,7 +61,14 @@ public final class MergedSets extends Rule<LogicalPlan> {
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    return checked(plan, new Tracer(), checks.get());
+    return plan.exists(MergedSets::hasCall)
+        ? checked(IcebergScan.withScansPlanned(plan), new Tracer(), checks.get())
+        : plan;
+  }
+
+  private static boolean hasCall(LogicalPlan node) {
+    return Catalyst.<Expression>list(node, "expressions").stream()
+        .anyMatch(cells -> cells.exists(it -> isOurs(it) || isSparksOwn(it)));
   }
 
   private static LogicalPlan checked(LogicalPlan plan, Tracer tracer, Check check) {

@@ -2,6 +2,7 @@ package dev.permacode.spark.plan;
 
 import dev.permacode.client.Mark;
 import java.util.List;
+import java.util.Set;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.Metadata;
 
@@ -19,8 +20,30 @@ public record Provenance(
     List<Scan> scans,
     List<OfTable> tables,
     List<String> breaks) {
-  /** A column of an Iceberg table whose mark covers all that is read of it. */
-  public record OfTable(Mark mark, String table) {}
+  /**
+   * A column of codes or bitmaps in an Iceberg table of the command's.
+   *
+   * @param files the kinds that are read. Unless all are covered, the path has a break too.
+   */
+  public record OfTable(Mark mark, String table, Set<FileKind> files) {
+    /** Whether the mark is known to be that of some cells, or there are none. */
+    public boolean isMarked() {
+      return files.isEmpty() || files.contains(FileKind.COVERED);
+    }
+
+    public boolean isCovered() {
+      return files.stream().allMatch(FileKind.COVERED::equals);
+    }
+  }
+
+  /** How a table's file stands to the table's mark. */
+  public enum FileKind {
+    COVERED,
+    /** The command wrote it, in a history that the table has left since. */
+    LOST,
+    /** Another program added or compacted it. */
+    FOREIGN
+  }
 
   /** A column of plain Parquet files. */
   public record Scan(ParquetFiles files, String column) {}

@@ -79,7 +79,7 @@ final class Tracer {
 
   /** Of an expression over the columns of the plan's children, whose rows {@code input} gives. */
   Provenance ofInput(LogicalPlan plan, Expression cells, SparkPlan input) {
-    Walk walk = new Walk(false);
+    Walk walk = new CodesWalk();
     walk.expression(plan, cells, new Listings(input));
     return walk.found;
   }
@@ -175,7 +175,7 @@ final class Tracer {
       } else if (children.isEmpty()) {
         Optional<Provenance.OfTable> table = IcebergScan.markOf(plan, column.name());
         table.ifPresent(found.tables()::add);
-        if (table.isEmpty() && !plan.maxRows().contains(0L)) {
+        if (table.filter(Provenance.OfTable::isCovered).isEmpty() && !plan.maxRows().contains(0L)) {
           found.breaks().add(describeLeaf(plan));
         }
       } else if (keepsState(plan) && !passesBreaks) {
@@ -288,7 +288,7 @@ final class Tracer {
   }
 
   /** For sets, which also come through whatever gives its arguments' members. */
-  private final class SetsWalk extends Walk {
+  private class SetsWalk extends Walk {
     SetsWalk() {
       super(false);
     }
@@ -309,10 +309,14 @@ final class Tracer {
       } else if (wholeOf(plan, cells).isPresent()) {
         expression(plan, wholeOf(plan, cells).get(), listings);
       } else {
-        super.expression(plan, cells, listings);
-        // The break stays, so these can name the dictionary of a tag, and never verify a code.
-        codesBehind(plan, cells).ifPresent(source -> expression(plan, source, listings));
+        codes(plan, cells, listings);
       }
+    }
+
+    final void codes(LogicalPlan plan, Expression cells, Listings listings) {
+      super.expression(plan, cells, listings);
+      // The break stays, so these can name a dictionary, and never verify a code.
+      codesBehind(plan, cells).ifPresent(source -> expression(plan, source, listings));
     }
 
     /**
@@ -320,7 +324,7 @@ final class Tracer {
      * path itself.
      */
     private Optional<Expression> wholeOf(LogicalPlan plan, Expression cells) {
-      if (cells.dataType() instanceof AtomicType && !(cells.dataType() instanceof BinaryType)) {
+      if (holdsNoSets(cells)) {
         return Optional.empty();
       } else if (MergedSets.splits(cells)
           || cells instanceof GetStructField
@@ -349,6 +353,25 @@ final class Tracer {
       }
       return Optional.empty();
     }
+  }
+
+  /**
+   * For a lookup's codes. It has every break of a plain walk, and also finds the marks of the
+   * bitmaps that the codes were listed from, which can disprove a vouch.
+   */
+  private final class CodesWalk extends SetsWalk {
+    @Override
+    void expression(LogicalPlan plan, Expression cells, Listings listings) {
+      if (holdsNoSets(cells)) {
+        codes(plan, cells, listings);
+      } else {
+        super.expression(plan, cells, listings);
+      }
+    }
+  }
+
+  private static boolean holdsNoSets(Expression cells) {
+    return cells.dataType() instanceof AtomicType && !(cells.dataType() instanceof BinaryType);
   }
 
   /** Its cells may be those of any earlier batch, or of an earlier run. */

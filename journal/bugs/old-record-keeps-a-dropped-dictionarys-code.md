@@ -31,7 +31,7 @@ Without the drop, or without the old record, that `resume` is refused.
 At second 80 the disks go back, `resume --after 2` passes, and code 3 is given again. From 3ba5d225 until the fix, `SimulationTest` expected exactly that failure of that seed.
 
 **Fix.** A drop leaves the dictionary's whole record in the catalog: its head, eras, resumes, name, rule, hold and last erasure (`lastOfDropped`, in format 6). Every write adds that record if the witness tells less, in place of the earlier ones of its history (`DroppedRecords`).
-So the rule doesn't ask whether the witness has gone back, and it fills a new witness too. A stopped catalog does the same for its final drops. Live dictionaries needed nothing, since every write renews their records.
+So the rule doesn't ask whether the witness has gone back, and it fills a new witness too, [with one exception](#what-it-cost). A stopped catalog does the same for its final drops. Live dictionaries needed nothing, since every write renews their records.
 
 The record is of the last version that the catalog had noted as witnessed. So that this covers every confirmed load, a version is no longer confirmed if a drop came between its write and its note.
 
@@ -49,5 +49,8 @@ The record is of the last version that the catalog had noted as witnessed. So th
 - The codes are from a history that this catalog had itself lost, and has not been resumed after. It has no version of them to write.
 - The disks go back before any leader has written the record again.
 
-**What it costs.** A tester (a model) rehearsed a restore in a second cluster with a witness of its own, loaded three values, and dropped it. That cluster later took the original's witness, and wrote the rehearsal's record there. The original was only two codes on, so it stopped until a `resume --after`, which 0.6.0 did not need.
-Forgetting these records when a witness is given up would end that, but then a witness that replaces a lost one would not learn them. The stop was kept, since the rehearsal did give those codes to other strings.
+## What it cost
+
+A tester (a model) rehearsed a restore in a second cluster with a witness of its own, loaded three values, and dropped it. That cluster later took the original's witness, and wrote the rehearsal's record there. The original was only two codes on, so it stopped until a `resume --after`, which 0.6.0 did not need.
+After a rehearsal with `--after 1000000`, it had to retire 999,896 codes.
+So a catalog that gives up its witness now forgets the records of dropped restores, which may have been rehearsals. A witness that replaces a lost one learns only of dropped originals. `OldRecordTest` has that case too.

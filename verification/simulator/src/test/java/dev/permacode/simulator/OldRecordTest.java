@@ -87,6 +87,28 @@ class OldRecordTest extends OperatedCluster {
         .isEqualTo(whole);
   }
 
+  @Test
+  void anotherWitnessLearnsOfADroppedOriginalButOfNoDroppedRestore() {
+    create("other");
+    load(IDS, "ann");
+    long original = call(it -> it.dictionary(IDS)).id();
+    backUp(IDS);
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    call(it -> it.resume(IDS));
+    load(IDS, "trial");
+    call(it -> it.drop(IDS));
+
+    cluster.witness.files().clear();
+    restartWith(Map.of());
+    call(it -> it.resumeWithNothingLost());
+    load("other", "x");
+
+    assertThat(recordIn(records().getFirst()).entry().lost())
+        .extracting(WitnessEntry.Reached::dictionary)
+        .containsExactly(original);
+  }
+
   private Map<String, byte[]> copyRecords() {
     Map<String, byte[]> copies = new TreeMap<>(cluster.witness.files());
     copies.keySet().retainAll(records());

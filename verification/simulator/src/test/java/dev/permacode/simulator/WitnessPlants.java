@@ -64,6 +64,10 @@ final class WitnessPlants {
               "test RivalsTest itsDropTellsOfNoCodeThatItNeverConfirmed",
               new Edit("server.catalog.CommandEffects", "noted == null ||", "true ||")),
           new Plant(
+              "another witness is told of a dropped rehearsal",
+              "test OldRecordTest anotherWitnessLearnsOfADroppedOriginalButOfNoDroppedRestore",
+              new Edit("server.catalog.CommandEffects", "identity == 0", "false")),
+          new Plant(
               "a missing record tells of no takeover",
               "test RivalsTest aHeldOriginalThatFindsNoRecordVouchesForNothing",
               new Edit(

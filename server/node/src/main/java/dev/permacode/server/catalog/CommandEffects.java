@@ -64,7 +64,7 @@ final class CommandEffects {
       case Command.Commit commit -> commit(commit);
       case Command.Place place -> place(place);
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
-      case Command.Witness adopted -> state.witness = adopted.identity();
+      case Command.Witness adopted -> changeWitness(adopted.identity());
       case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
       case Command.Halt halt -> state.stopAll(halt.reason(), halt.sparesCopies());
       case Command.Close close ->
@@ -171,6 +171,14 @@ final class CommandEffects {
       drop(new Command.Drop(word.original(), 0, true));
       state.topology =
           Topologies.rename(state.topology, new Command.Rename(word.copy(), renames, word.name()));
+    }
+  }
+
+  /** A dropped restore may have been a rehearsal, whose codes would stop the original there. */
+  private void changeWitness(long identity) {
+    state.witness = identity;
+    if (identity == 0) {
+      state.lastOfDropped.values().removeIf(it -> it.origin() != it.dictionary());
     }
   }
 

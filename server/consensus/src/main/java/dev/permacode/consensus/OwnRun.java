@@ -35,11 +35,17 @@ final class OwnRun {
       voter.runs.learn(letter.fence());
       bewareOf(letter.request().term());
       if (voter.gate().stage() != Gate.Stage.SHUT
-          && voter.log.roster().names(letter.from().id())
+          && isFromAVoter(letter)
           && isLongIgnoredBy(letter)) {
         startOver(letter.from().address() + " counts another process in this one's place");
       }
     }
+  }
+
+  /** No gate asks a former voter, so what that counts stays old. This log may lack the leader. */
+  private boolean isFromAVoter(Letter letter) {
+    return letter.request() instanceof Request.Pulse
+        || voter.log.roster().names(letter.from().id());
   }
 
   /** That run has most likely ended, as when a replaced machine has been started for a moment. */

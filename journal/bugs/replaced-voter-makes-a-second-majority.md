@@ -46,6 +46,7 @@ a replaced machine that started its node for a moment silenced its replacement u
 | Any fence with a higher number is a later one | `StrangersTest`: a voter that had slept through a restore of the others and the witness sent them to their gates. A fence now has traces of the eight before it, and one that contradicts a voter's own replaces no run. |
 | Any caller that counts another run is a reason to return to the gate | A seed in which former voters, whom no gate asks, sent the voters back every 5 s. Only a voter that takes part is heeded now. |
 | Whoever hears of a fence can count the runs that it names | The storms: a new voter then refused a leader that had restarted since. Only a voter that has run since before the fence does so. |
+| One read of the witness at a time is enough | A tester (a model) silenced one connection to a bucket while a voter was down, and "latest" was refused for 30 s. Another read now starts beside one that has taken 0.2 s. |
 | A run that the fence could not reach should stay unnamed | Reasoned out: across one cut link, two voters would fence each other for ever. A fence names a silent voter's run if any voter that answers knows it. |
 
 ## What was checked

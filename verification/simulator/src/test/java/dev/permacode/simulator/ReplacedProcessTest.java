@@ -62,6 +62,8 @@ class ReplacedProcessTest extends OperatedCluster {
     Host voter = followers.getFirst();
     voter.process().pause();
     cluster.network.keepConnection(followers.getLast().name(), voter.address());
+    // Otherwise it is chance whether anything reaches it before it joins again by itself.
+    Cluster.CLIENT_HOSTS.forEach(it -> cluster.network.keepConnection(it, voter.address()));
     cluster.addHost(voter.address(), Drive.Image.EMPTY);
     scene.world.runFor(Duration.ofSeconds(4));
     leader.losePower();
@@ -110,6 +112,21 @@ class ReplacedProcessTest extends OperatedCluster {
 
     assertThat(scene.finish(reader.start(_ -> ids.latest().version()))).isCompletedExceptionally();
     assertThat(scene.finish(reader.start(Permacode::list))).isCompletedExceptionally();
+  }
+
+  @Test
+  void oneReadOfTheWitnessThatHangsHoldsUpNoReader() {
+    Scene.Client reader = scene.new Client(leader.address());
+    Dictionary ids = reader.open();
+    followers.getFirst().losePower();
+    scene.world.runFor(Duration.ofSeconds(2));
+    cluster.witness.slowDownOn(leader, Duration.ofSeconds(30));
+    CompletableFuture<Long> version = reader.start(_ -> ids.latest().version());
+    scene.world.runFor(Duration.ofMillis(100));
+    cluster.witness.slowDownOn(leader, Duration.ZERO);
+    scene.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(version).isCompletedWithValue(1L);
   }
 
   @Test

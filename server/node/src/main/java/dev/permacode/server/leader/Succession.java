@@ -5,8 +5,11 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Signal;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Shows that a leader has no successor, before it tells a reader how things stand. A majority can't
@@ -18,21 +21,29 @@ final class Succession {
   /** The last voter is seldom further behind a majority, so the witness is seldom asked. */
   private static final Duration HEAD_START = Duration.ofMillis(3);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
-  private static final Duration AFTER_A_FAILURE = Duration.ofMillis(200);
+  /** A look takes two requests. No client waits more than 5 s for one answer. */
+  private static final Duration PATIENCE = Duration.ofMillis(4500);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(200);
+
+  /** A store that hangs holds no more threads than this. */
+  private static final int MOST_LOOKS = 32;
 
   private final Office office;
   private final Register register;
   private final long term;
   private final Signal news;
-  private CompletableFuture<?> look = CompletableFuture.completedFuture(true);
+  private final Deadline overdue;
+  private final List<CompletableFuture<?>> looks = new ArrayList<>();
+  private final AtomicLong lastClearLook = new AtomicLong();
+  private CompletableFuture<?> newestLook = CompletableFuture.completedFuture(true);
   private long looksBegun;
-  private volatile long lastClearLook;
 
   Succession(Office office, Register register, long term) {
     this.office = office;
     this.register = register;
     this.term = term;
+    this.overdue = new Deadline(office.scheduler, LOOK_AGAIN);
     this.news = new Signal(office.scheduler);
   }
 
@@ -46,7 +57,7 @@ final class Succession {
       if (!office.scheduler.await(byAll, HEAD_START)) {
         awaitEither(byAll, firstLook);
       }
-      if (lastClearLook < firstLook) {
+      if (lastClearLook.get() < firstLook) {
         office.scheduler.join(byAll);
       }
     } finally {
@@ -59,14 +70,14 @@ final class Succession {
     news.raiseAfter(byAll);
     while (true) {
       CompletableFuture<Boolean> change = news.next();
-      if (byAll.isDone() || lastClearLook >= firstLook) {
+      if (byAll.isDone() || lastClearLook.get() >= firstLook) {
         return;
       } else if (patience.passed()) {
         throw PermacodeException.unavailable(
             "The catalog's leader hears neither from every voter nor from the witness, so it can't tell whether another has taken its place. Start the missing voter, or bring the witness back.");
       }
-      lookUnlessLooking();
-      office.scheduler.await(change, patience.left());
+      lookIfDue();
+      office.scheduler.await(change, LOOK_AGAIN.dividedBy(4));
     }
   }
 
@@ -74,22 +85,25 @@ final class Succession {
     return looksBegun;
   }
 
-  /** One look runs at a time, and all who wait share it. */
-  private synchronized void lookUnlessLooking() {
-    if (look.isDone()) {
+  /** All who wait share the looks. One that is overdue may be on a dead connection. */
+  private synchronized void lookIfDue() {
+    looks.removeIf(CompletableFuture::isDone);
+    if (looks.size() < MOST_LOOKS && (newestLook.isDone() || overdue.passed())) {
       long number = ++looksBegun;
-      look = office.scheduler.fork(() -> look(number));
-      news.raiseAfter(look);
+      overdue.restart();
+      newestLook = office.scheduler.fork(() -> look(number));
+      looks.add(newestLook);
+      news.raiseAfter(newestLook);
     }
   }
 
   private boolean look(long number) {
     Optional<Register.Mark> mark = read();
     if (mark.filter(it -> it.term() <= term).isPresent()) {
-      lastClearLook = number;
+      lastClearLook.accumulateAndGet(number, Math::max);
     } else {
       mark.ifPresent(office.consensus::heed);
-      office.scheduler.sleep(AFTER_A_FAILURE);
+      office.scheduler.sleep(LOOK_AGAIN);
     }
     return true;
   }

@@ -1,6 +1,6 @@
 # A replaced voter makes a second majority
 
-**Found by** an independent tester (a model), with real processes. It is fixed, up to [one limit](#what-is-left).
+**Found by** an independent tester (a model), with real processes. It is fixed, up to [a few limits](#what-is-left).
 
 **How it showed.** The leader A and the voter O were cut off from B. O ran on, and was replaced under its name beside B, on a snapshot of its volume. The replacement fenced A, and with B confirmed a load, an erasure and a rename.
 A's side gave a "latest" without that load, answered under the old name, and without the witness decoded the erased value. With loads on both sides, the side that had stopped won the election after the cut,
@@ -64,5 +64,6 @@ The model keeps a voter's knowledge of runs through its restart, and has three v
 
 - **Most voters run twice.** The replacements are then a majority by themselves, and the originals all still answer their leader. That is a copy of the cluster, and [the promise](../../docs/promises.md#a-voter-that-is-replaced-and-runs-on) states it.
   `f77c00bd` had that limit only if every voter ran twice. To close it, no majority could go on after all of its voters had restarted, or every read would need the witness.
+- **If the old side has gone on, both processes may run on after the cut.** A tester (a model) showed that: `status` is clean, loads and reads go on, and `verify` fails. The leader's open connection still leads to the old process, so by our reading it never admits the replacement (`Admissions.requireStillAsking`). It would have to dial the name afresh, which `Transport` can't be asked to do.
 - **A new voter knows no runs yet,** as in `f77c00bd`. So a replaced process that outlives a change of voters could count there. That was reasoned out, and no storm has it. Reads and codes don't rest on it.
 - **The side that is left behind can commit what it can't confirm.** If a node has heard of that, loads stop until `resume`, as after a restore.

@@ -13,7 +13,7 @@ An erasure is first a file in the witness, and nothing calls it off. `ErasureKee
 
 | Question | Options | Choice, and why |
 |---|---|---|
-| What names a string? | Its position; its code; the value's hash alone | The code, with a fingerprint. An import into a restore gives the same pair another position. The hash alone would also find a value that was loaded again under a new code, but every decoded string would have to be hashed, and the user did load it again. |
+| What names a string? | Its position; its code; the value's hash alone | The code, with a fingerprint. An import into a restore gives the same pair another position. The hash alone would also find a value that was loaded again under a new code, but every decoded string would have to be hashed, and the user did load it again. An imported code [needs no fingerprint](bugs/import-under-a-lost-rule-brings-an-erased-id-back.md). |
 | Which fingerprint? | The dictionary's 64-bit hash; the tombstone's HMAC | 64 bits of the HMAC. The hash can be undone for values under 8 bytes. The HMAC is in each tombstone, so lists can be made of strings that are long gone. |
 | Who works it out? | The client; the leader | The leader asks the replicas. A client has the seed, so an admin with `--no-decode` could have tried all short values against a fingerprint. The price is that `erase` needs a replica of each shard that it touches. |
 | Who commits a lacked list? | `resume` in the client; the leader | Every leader, for any dictionary that may take a version. That also finishes an erasure whose leader died after the list. `resume` only waits for it. |

@@ -35,6 +35,16 @@ final class ErasurePlants {
                   "Arrays.stream(list.fingerprints())",
                   "byFingerprint.keySet().stream().mapToLong(it -> it)")),
           new Plant(
+              "a list misses a value that was imported in another spelling",
+              "test RespelledErasuresTest anImportMayLackItsLoadsOwnKind",
+              new Edit(
+                  "server.witness.ErasedValues", "? imported : codes", "? imported : imported")),
+          new Plant(
+              "a list of an imported value misses the original's spelling",
+              "test RespelledErasuresTest anErasureOfAnImportedIdReachesTheOriginalsSpelling",
+              new Edit(
+                  "server.witness.ErasedValues", "? imported : codes", "? new long[0] : codes")),
+          new Plant(
               "a list is committed with none of its strings",
               new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "false")),
           new Plant(

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -191,17 +192,22 @@ class LostErasuresTest extends OperatedCluster {
 
   @Test
   void aListHitsNoOtherStringThatHasItsCode() {
+    List<Drive.Image> old = scene.copyDisks();
+    Map<String, byte[]> oldWitness = Map.copyOf(cluster.witness.files());
+    load(IDS, "dee");
     backUp(IDS);
-    load(IDS, "cy");
+    cluster.hosts().forEach(Host::losePower);
+    cluster.witness.files().clear();
+    cluster.witness.files().putAll(oldWitness);
+    restore(old);
+    assertThat(load(IDS, "cy")).isEqualTo(3);
     erase("cy");
     call(it -> it.drop(IDS));
     restoreBackupAs(IDS);
-    long version = call(it -> importPair(it, IDS, "dee", 3)).version();
-    assertThat(this.<List<@Nullable String>>call(it -> decode(it, version, 3)))
-        .containsExactly("dee");
-    call(it -> it.resume(IDS));
-    assertThat(this.<List<@Nullable String>>call(it -> decode(it, version, 3)))
-        .containsExactly("dee");
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 3, 3))).containsExactly("dee");
+    call(it -> it.resume(IDS, 3));
+    assertThat(kinds()).endsWith(Version.Kind.ERASE);
+    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 3, 3))).containsExactly("dee");
   }
 
   @Test

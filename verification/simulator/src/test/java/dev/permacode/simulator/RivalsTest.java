@@ -8,8 +8,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.values.Rule;
-import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
@@ -21,7 +19,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,29 +200,6 @@ class RivalsTest extends OperatedCluster {
     assertThat(loadIntoTheRestore("date")).isEqualTo(4);
     assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("Another cluster"));
     assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
-  }
-
-  @Test
-  void aRestoreImportsOnlyUnderItsOriginalsKind() {
-    UnaryOperator<Rule> toIntegers =
-        rule -> rule.withKind(ValueKind.INTEGER).withNulls(List.of("apple", "banana"));
-    call(it -> it.dictionary(IDS).alter(toIntegers));
-    assertThat(load(IDS, "007")).isEqualTo(3);
-    erase("007");
-
-    assertThat(scene.finish(standby.start(it -> importPair(it, IDS, "007", 3))))
-        .failsWithin(Duration.ZERO)
-        .withThrowableThat()
-        .withMessageContainingAll("lacks an alter", "--as integer");
-
-    standby.call(it -> it.dictionary(IDS).alter(toIntegers));
-    standby.call(it -> importPair(it, IDS, "007", 3));
-    standby.call(it -> it.resume(IDS));
-    assertThat(
-            standby
-                .call(it -> it.dictionary(IDS).latest().decode(new Codes(new long[] {3})))
-                .isNull(0))
-        .isTrue();
   }
 
   @Test

@@ -73,10 +73,6 @@ final class WitnessPlants {
               new Edit(
                   ROUND, "return own.mark().isPresent()", "return own.mark().isEmpty() || true")),
           new Plant(
-              "a restore imports under a kind that its original has left",
-              "test RivalsTest aRestoreImportsOnlyUnderItsOriginalsKind",
-              new Edit("server.leader.Resumptions", "!lost.isEmpty() &&", "false &&")),
-          new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
               new Edit(

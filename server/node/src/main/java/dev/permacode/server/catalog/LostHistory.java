@@ -70,32 +70,18 @@ public final class LostHistory {
         """
         The catalog has lost an alter of '%1$s', and under the old rule an id could get a second code.
         %2$s
-        %3$s, resume %1$s with --after and --old-rule."""
+        The old rule: %3$s
+        %4$s, resume %1$s with --after and --old-rule."""
             .formatted(
                 name,
-                showBoth(lost, own),
+                lost.stream()
+                    .map(it -> "The lost rule: " + show(it))
+                    .collect(Collectors.joining("\n")),
+                show(own),
                 (lost.size() == 1
                         ? "Bring the lost one back with 'permacode alter %s', and resume again. To give it up"
                         : "Its histories and restores differ, so set the right rule with 'permacode alter %s'. Then, to give up the rest")
                     .formatted(name)));
-  }
-
-  public static PermacodeException importRefusal(
-      String name, List<AlteredRule> lost, AlteredRule own) {
-    return PermacodeException.invalid(
-        """
-        The restore '%1$s' lacks an alter, so none of the pairs was imported. Under the old rule an id could be stored in another spelling, which its erasure would miss.
-        %2$s
-        Bring the lost one back with 'permacode alter %1$s', and import again."""
-            .formatted(name, showBoth(lost, own)));
-  }
-
-  private static String showBoth(List<AlteredRule> lost, AlteredRule own) {
-    return lost.stream()
-            .map(it -> "The lost rule: " + show(it) + "\n")
-            .collect(Collectors.joining())
-        + "The old rule: "
-        + show(own);
   }
 
   /** Voters and the witness belong to the whole cluster. */

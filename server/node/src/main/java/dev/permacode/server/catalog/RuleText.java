@@ -3,13 +3,11 @@ package dev.permacode.server.catalog;
 import dev.permacode.core.Digests;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Rule;
-import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A rule as options of {@code alter}. The text is stored and compared, so it must not change. */
-public final class RuleText {
+final class RuleText {
   /** It goes to every node with every pulse. */
   private static final int MAX_CHARS_OF_NULLS = 500;
 
@@ -35,14 +33,6 @@ public final class RuleText {
       options.addAll(nulls);
     }
     return String.join(" ", options);
-  }
-
-  /** The kind of the rule that has this text. One that was given none takes bytes. */
-  public static ValueKind kindIn(String text) {
-    return Stream.of(ValueKind.values())
-        .filter(kind -> text.startsWith("--as " + kind))
-        .findAny()
-        .orElse(ValueKind.BYTES);
   }
 
   /** Quoted for a shell. */

@@ -65,14 +65,17 @@ final class ListedStrings {
             .sorted(Comparator.comparingLong(row -> found.codes()[row]))
             .mapToInt(row -> row)
             .toArray();
+    long[] codes = pick(found.codes(), byCode);
+    Lineage history = office.catalog.lineage(dictionary);
     return new ErasureList(
-        pick(found.codes(), byCode),
+        codes,
         pick(found.fingerprints(), byCode),
-        office.catalog.lineage(dictionary).resumptions().stream()
+        history.resumptions().stream()
             .filter(it -> it.retired() > 0)
             .map(it -> new ErasureList.Retired(it.sizeBefore(), it.size()))
             .toList(),
-        places.term());
+        places.term(),
+        Arrays.stream(codes).filter(code -> history.importOf(code) != null).toArray());
   }
 
   /**
@@ -85,7 +88,10 @@ final class ListedStrings {
     Map<Long, List<Hit>> byFingerprint = new HashMap<>();
     long[] codes =
         lists.stream().flatMapToLong(it -> Arrays.stream(it.codes())).sorted().distinct().toArray();
-    findAmong(positionsOf(codes), erased, byFingerprint);
+    long[] listed = positionsOf(codes);
+    long[] codesOfListed = findAmong(listed, erased, byFingerprint);
+    Map<Long, Long> byCode = new HashMap<>();
+    IntStream.range(0, listed.length).forEach(row -> byCode.put(codesOfListed[row], listed[row]));
     for (ErasureList.Retired range :
         lists.stream().flatMap(it -> it.retired().stream()).distinct().toList()) {
       long end = Math.min(range.upTo(), at.size());
@@ -101,20 +107,27 @@ final class ListedStrings {
         first = positionAbove(history, some[some.length - 1]);
       }
     }
-    return list -> placesAmong(byFingerprint, list);
+    return list -> placesAmong(byFingerprint, byCode, history, list);
   }
 
-  private ErasedPlaces placesAmong(Map<Long, List<Hit>> byFingerprint, ErasureList list) {
+  private ErasedPlaces placesAmong(
+      Map<Long, List<Hit>> byFingerprint,
+      Map<Long, Long> byCode,
+      Lineage history,
+      ErasureList list) {
     ErasedValues own = ErasedValues.NONE.plus(List.of(list));
-    long[] positions =
+    LongStream spelledAlike =
         Arrays.stream(list.fingerprints())
             .mapToObj(it -> byFingerprint.getOrDefault(it, List.of()))
             .flatMap(List::stream)
             .filter(it -> own.mayHave(it.code))
-            .mapToLong(Hit::position)
-            .sorted()
-            .distinct()
-            .toArray();
+            .mapToLong(Hit::position);
+    LongStream imported =
+        Arrays.stream(list.codes())
+            .filter(code -> own.hasInAnySpelling(code, history))
+            .map(code -> byCode.getOrDefault(code, Codes.NONE))
+            .filter(position -> position != Codes.NONE);
+    long[] positions = LongStream.concat(spelledAlike, imported).sorted().distinct().toArray();
     return new ErasedPlaces(shardsOf(positions, false), positions).withTerm(list.term());
   }
 
@@ -129,7 +142,8 @@ final class ListedStrings {
     return next;
   }
 
-  private void findAmong(long[] positions, ErasedValues erased, Map<Long, List<Hit>> hits) {
+  /** Adds to the hits, and returns the code at each position. */
+  private long[] findAmong(long[] positions, ErasedValues erased, Map<Long, List<Hit>> hits) {
     Reply.Fingerprints found =
         fingerprintsOf(new ErasedPlaces(shardsOf(positions, false), positions));
     long[] fingerprints = found.fingerprints();
@@ -139,6 +153,7 @@ final class ListedStrings {
             .add(new Hit(positions[row], found.codes()[row]));
       }
     }
+    return found.codes();
   }
 
   /** In rising order, of those rising codes that are in use. */

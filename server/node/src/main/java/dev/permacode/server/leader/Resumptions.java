@@ -13,14 +13,12 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Version;
-import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredPosition;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.DictionaryState;
 import dev.permacode.server.catalog.LostHistory;
-import dev.permacode.server.catalog.RuleText;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -208,24 +206,6 @@ final class Resumptions {
     }
     Head head = catalog.head(spec.id());
     return Reply.Resumed.as(newest(spec, catalog.state(spec.id()).lastWhole().orElse(head)));
-  }
-
-  /**
-   * An import stores each value as the rule reads it. Under another kind than its code was given
-   * by, that may be a spelling which the list of its erasure misses.
-   */
-  void refuseImportUnderOldRule(
-      DictionarySpec spec, Incarnations elsewhere, List<AlteredRule> witnessed) {
-    List<AlteredRule> lost = lostRules(spec.id(), elsewhere, witnessed);
-    AlteredRule present = catalog.alteredRule(spec.id());
-    List<ValueKind> kinds = lost.stream().map(it -> RuleText.kindIn(it.options())).toList();
-    ValueKind own = RuleText.kindIn(present.options());
-    // Where histories differ, one that respells ids counts before one that takes bytes.
-    boolean readsAlike =
-        own == ValueKind.BYTES ? kinds.stream().allMatch(own::equals) : kinds.contains(own);
-    if (!lost.isEmpty() && !readsAlike) {
-      throw LostHistory.importRefusal(spec.name(), lost, present);
-    }
   }
 
   /** All at once, since one alter can bring back only one. None if it has that one now. */

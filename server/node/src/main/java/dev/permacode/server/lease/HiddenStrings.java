@@ -5,6 +5,7 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.KeyedHash;
@@ -68,7 +69,8 @@ public final class HiddenStrings {
    * The blocks that answer the decode, without the strings of these lists. Refuses if one of those
    * can't be read.
    */
-  public List<byte[]> hide(List<Long> lists, NodeRequest.Decode decode, List<byte[]> blocks) {
+  public List<byte[]> hide(
+      List<Long> lists, Lineage history, NodeRequest.Decode decode, List<byte[]> blocks) {
     if (lists.isEmpty()) {
       merged = Merged.NONE;
       return blocks;
@@ -79,7 +81,8 @@ public final class HiddenStrings {
     int first = 0;
     for (byte[] block : blocks) {
       Strings strings = PackedBlock.unpack(block);
-      shown.add(without(hidden, strings, positions, first).map(Packer::pack).orElse(block));
+      shown.add(
+          without(hidden, history, strings, positions, first).map(Packer::pack).orElse(block));
       first += strings.count();
     }
     return shown;
@@ -87,12 +90,15 @@ public final class HiddenStrings {
 
   /** Empty if it has none of them. */
   private Optional<Strings> without(
-      ErasedValues hidden, Strings strings, long[] positions, int first) {
+      ErasedValues hidden, Lineage history, Strings strings, long[] positions, int first) {
     IntPredicate isHidden =
-        row ->
-            !strings.isErased(row)
-                && hidden.mayHave(strings.label(row).codeAt(positions[first + row]))
-                && hidden.has(hash.fingerprint(strings, row));
+        row -> {
+          long code = strings.label(row).codeAt(positions[first + row]);
+          return !strings.isErased(row)
+              && hidden.mayHave(code)
+              && (hidden.hasInAnySpelling(code, history)
+                  || hidden.has(hash.fingerprint(strings, row)));
+        };
     return IntStream.range(0, strings.count()).anyMatch(isHidden)
         ? Optional.of(Erased.blanked(strings, isHidden))
         : Optional.empty();

@@ -1,5 +1,6 @@
 package dev.permacode.server.witness;
 
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.records.ErasureList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,14 +13,18 @@ import java.util.stream.Stream;
  * which codes are worth one.
  */
 public final class ErasedValues {
-  public static final ErasedValues NONE = new ErasedValues(new long[0], new long[0], List.of());
+  public static final ErasedValues NONE =
+      new ErasedValues(new long[0], new long[0], new long[0], List.of());
 
   private final long[] codes;
+  private final long[] imported;
   private final long[] fingerprints;
   private final List<ErasureList.Retired> retired;
 
-  private ErasedValues(long[] codes, long[] fingerprints, List<ErasureList.Retired> retired) {
+  private ErasedValues(
+      long[] codes, long[] imported, long[] fingerprints, List<ErasureList.Retired> retired) {
     this.codes = codes;
+    this.imported = imported;
     this.fingerprints = fingerprints;
     this.retired = retired;
   }
@@ -27,6 +32,7 @@ public final class ErasedValues {
   public ErasedValues plus(List<ErasureList> lists) {
     return new ErasedValues(
         sortedWith(codes, lists, ErasureList::codes),
+        sortedWith(imported, lists, ErasureList::imported),
         sortedWith(fingerprints, lists, ErasureList::fingerprints),
         Stream.concat(retired.stream(), lists.stream().flatMap(it -> it.retired().stream()))
             .distinct()
@@ -39,6 +45,14 @@ public final class ErasedValues {
             Arrays.stream(own), lists.stream().map(part).flatMapToLong(Arrays::stream))
         .sorted()
         .toArray();
+  }
+
+  /**
+   * Whether the code is erased in that history whatever its string. An import repeats a code that
+   * was given elsewhere, but stores the value as its own rule and options spell it.
+   */
+  public boolean hasInAnySpelling(long code, Lineage history) {
+    return Arrays.binarySearch(history.importOf(code) == null ? imported : codes, code) >= 0;
   }
 
   public boolean mayHave(long code) {

@@ -59,18 +59,29 @@ class ReplacedProcessTest extends OperatedCluster {
 
   @Test
   void aReplacedVoterExitsSoLoadsGoOnWithoutTheLeader() {
+    assertThatAReplacedVoterExits(Cluster.CLIENT_HOSTS);
+  }
+
+  @Test
+  void soDoesOneThatNoClientReaches() {
+    assertThatAReplacedVoterExits(List.of());
+  }
+
+  /** At the latest it finds out when it joins again, after 10 s without a pulse. */
+  private void assertThatAReplacedVoterExits(List<String> itsClients) {
     Host voter = followers.getFirst();
     voter.process().pause();
     cluster.network.keepConnection(followers.getLast().name(), voter.address());
-    // Otherwise it is chance whether anything reaches it before it joins again by itself.
-    Cluster.CLIENT_HOSTS.forEach(it -> cluster.network.keepConnection(it, voter.address()));
+    itsClients.forEach(it -> cluster.network.keepConnection(it, voter.address()));
     cluster.addHost(voter.address(), Drive.Image.EMPTY);
     scene.world.runFor(Duration.ofSeconds(4));
     leader.losePower();
     voter.process().resume();
+    long resumedAt = scene.world.nanos();
 
     assertThat(load(IDS, "banana")).isEqualTo(2);
-    assertThat(scene.world.runUntil(voter::isRetired, Duration.ofSeconds(2))).isTrue();
+    assertThat(scene.world.runUntil(voter::isRetired, Duration.ofSeconds(8))).isTrue();
+    assertThat(Duration.ofNanos(scene.world.nanos() - resumedAt)).isLessThan(Duration.ofSeconds(9));
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.permacode.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.World;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,37 @@ class StrangersTest {
     assertThat(Storms.play(60, ForkStorm::play))
         .containsOnlyKeys(
             "restored", "resumed", "restored, in a full stop", "resumed, in a full stop");
+  }
+
+  @Test
+  void norIsItOverwrittenAfterAFence() throws Exception {
+    LogCluster cluster = new LogCluster(new World(1, null), 3, 0, 1000);
+    LogNode odd = cluster.nodes.getLast();
+    cluster.settle(3);
+    cluster.world.runFor(Stories.A_WHILE);
+    List<Drive.Image> backup = cluster.nodes.stream().map(it -> it.drive.currentImage()).toList();
+    int kept = cluster.history().size();
+    cluster.settle(3);
+    cluster.world.runFor(Stories.A_WHILE);
+    Drive.Image abandoned = odd.drive.currentImage();
+    String lost = cluster.confirmed().getLast();
+    cluster.nodes.forEach(it -> it.stopWith(backup.get(cluster.nodes.indexOf(it))));
+    cluster.forgetAfter(kept, 3);
+    cluster.nodes.forEach(LogNode::start);
+    cluster.settle(3);
+    cluster.nodes.forEach(LogNode::losePower);
+    cluster.nodes.subList(0, 2).forEach(LogNode::start);
+    cluster.commit(1);
+    assertThat(cluster.witness.fences()).isPositive();
+
+    odd.stopWith(abandoned);
+    cluster.allowOtherHistoryAt(odd);
+    odd.start();
+    cluster.world.runFor(Stories.A_WHILE);
+
+    assertThat(LogCluster.holds(odd, lost)).as("it keeps a copy").isTrue();
+    KnownIssue.expectFailure(
+        "fence-sets-aside-another-history", () -> assertThat(odd.waitingFor()).contains("move"));
   }
 
   /** It took its seat after the backup, so nobody waits for it, and it passes no gate. */

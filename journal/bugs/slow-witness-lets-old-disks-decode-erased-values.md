@@ -30,3 +30,11 @@ A dictionary that has given up a list which is marked as lost decodes only while
 
 **Test.** `StoppedDecodesTest`: `aSlowWitnessIsNotTakenForOneWithNoLists`, `oneVoterThatHasRunOnDoesNotVouchForTwoOldDisks` and `aLeadersRestartWhileTheWitnessIsAwayStopsNoDecodes`. `LostErasuresTest.evenForANodeThatHearsNoLeader`. All but the third have planted bugs.
 Two tests had required decodes after a restart of every node without the witness, which can't be told from this bug. One now requires the refusal, and the other takes the witness from a cluster that runs on.
+
+## An answer that waited out a pause
+
+A second reader (a model) found that the word could be stale. A leader was paused while the answers to a pulse were on their way. The others erased, and went back to old disks with the witness down.
+The leader woke, took those answers for new ones, and granted a lease before its next pulse was answered. The erased value decoded in the simulator.
+
+A voter's word now ages from when it was asked for (`Pulses.recentHealthAt`). `StoppedDecodesTest.norDoAnswersThatWaitedOutItsPause` has a planted bug.
+The word lasts for six pulses, which is 1.5 s in a small cluster, or a little longer in a rest. So it rests on the leader's clock, as the lease does. To need no clock, it would have to travel in the log's own roll call, which was not built.

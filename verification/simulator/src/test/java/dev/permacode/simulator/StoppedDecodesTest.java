@@ -156,9 +156,39 @@ class StoppedDecodesTest extends OperatedCluster {
     restoreAllBut(cluster.leader().orElseThrow());
   }
 
+  /** Those answers are from processes that are gone when it wakes, and its next pulses are late. */
+  @Test
+  void norDoAnswersThatWaitedOutItsPause() {
+    Host leader = cluster.leader().orElseThrow();
+    List<Runnable> answers = new ArrayList<>();
+    cluster.network.setDetainer(
+        (request, isReply, delivery) ->
+            isReply && is(request, NodeRequest.Pulse.class) && answers.add(delivery));
+    assertThat(scene.world.runUntil(() -> answers.size() >= 2, A_WHILE)).isTrue();
+    scene.world.runFor(Duration.ofMillis(20));
+    leader.process().pause();
+    answers.forEach(Runnable::run);
+    cluster.network.setDetainer((_, _, _) -> false);
+    loseAnErasureBehind(leader);
+    cluster.network.setDetainer((request, _, _) -> is(request, NodeRequest.Pulse.class));
+    long term = leader.leadingTerm();
+    leader.process().resume();
+
+    assertNoneGetsAnnForSeconds(2);
+    assertThat(leader.leadingTerm()).isEqualTo(term);
+  }
+
   private void restoreAllBut(Host sleeper) {
-    List<Host> others = cluster.hosts().stream().filter(it -> !it.equals(sleeper)).toList();
     sleeper.process().pause();
+    loseAnErasureBehind(sleeper);
+    sleeper.process().resume();
+
+    assertNoneGetsAnnForSeconds(20);
+    assertThat(cluster.leader()).isPresent();
+  }
+
+  private void loseAnErasureBehind(Host sleeper) {
+    List<Host> others = cluster.hosts().stream().filter(it -> !it.equals(sleeper)).toList();
     others.forEach(other -> cluster.network.cut(other.name(), sleeper.name()));
     scene.world.runFor(A_WHILE);
     erase("ann");
@@ -166,10 +196,6 @@ class StoppedDecodesTest extends OperatedCluster {
     others.forEach(other -> other.stopWith(old.get(cluster.hosts().indexOf(other))));
     others.forEach(other -> cluster.network.mend(other.name(), sleeper.name()));
     others.forEach(Host::startIfDown);
-    sleeper.process().resume();
-
-    assertNoneGetsAnnForSeconds(20);
-    assertThat(cluster.leader()).isPresent();
   }
 
   @ParameterizedTest

@@ -123,7 +123,7 @@ public final class DecodeLeases {
     List<Address> voters = office.consensus.voters();
     long matched =
         voters.stream()
-            .flatMap(voter -> pulses.healthAt(voter).stream())
+            .flatMap(voter -> pulses.recentHealthAt(voter).stream())
             .filter(Reply.Health::matchedWitness)
             .count();
     return matched > voters.size() / 2;

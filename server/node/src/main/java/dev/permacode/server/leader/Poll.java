@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -22,6 +23,9 @@ final class Poll<R extends Reply> implements AutoCloseable {
   /** Hears how each question ended. */
   interface Listener<R> {
     void answered(int node, R answer);
+
+    /** Follows an answer, which may be as old as this: it can wait out a pause of this process. */
+    default void wasAskedAt(int node, long nanos) {}
 
     void failed(int node, String why);
   }
@@ -132,7 +136,9 @@ final class Poll<R extends Reply> implements AutoCloseable {
       listener.failed(question.node, e.getMessage());
       return;
     }
+    long askedAt = Objects.requireNonNull(askedAtNanos.get(question.node));
     listener.answered(question.node, answer);
+    listener.wasAskedAt(question.node, askedAt);
   }
 
   /** Forgets every open question, so that a new one can be asked at once. */

@@ -6,7 +6,6 @@ import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 
 /**
  * The heartbeats between a resting leader's pulses. Their cost doesn't grow with the dictionaries.
@@ -16,11 +15,11 @@ final class RestingPulses implements Poll.Listener<Reply.Done> {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   private final Office office;
-  private final IntConsumer onAnswer;
+  private final Pulses pulses;
 
-  RestingPulses(Office office, IntConsumer onAnswer) {
+  RestingPulses(Office office, Pulses pulses) {
     this.office = office;
-    this.onAnswer = onAnswer;
+    this.pulses = pulses;
   }
 
   /** Returns when the rest has ended, or a whole pulse is due. */
@@ -52,7 +51,12 @@ final class RestingPulses implements Poll.Listener<Reply.Done> {
 
   @Override
   public void answered(int node, Reply.Done answer) {
-    onAnswer.accept(node);
+    pulses.excuse(node);
+  }
+
+  @Override
+  public void wasAskedAt(int node, long nanos) {
+    pulses.wasAskedAt(node, nanos);
   }
 
   @Override

@@ -12,4 +12,4 @@ while the replacement got nothing and `status` was clean. With one node down, a 
 **Test.** `ReplacedProcessTest`, with an empty folder and with a copy.
 
 Its test of a replaced voter once required the exit within 2 s of a load. That was luck: it held in 4 of 16 seeds at 7bd068d9, and in 3 at f9c01c1c. In the others the process ran on for about 6 s, until it joined again by itself.
-With clients that still reach the old process, the load takes that long too, and so hides the wait. Both cases are now tested, and the 9 s that they get run from when the process wakes.
+With clients that still reach the old process, the load takes that long too, and so hides the wait. Both cases are now tested, and the 9 s that they get run from when the process wakes. That is a looser limit than the first, which the product never kept.

@@ -145,7 +145,7 @@ Later the two releases ran side by side on four overloaded cores, each on a dict
 The two builds' hours did not meet the same load on the cores, so the wall times compare poorly.
 So the hours at 45 days ran again, started together on quieter cores. Usual ones took 3.0, 2.0 and 1.5 s with f77c00bd, and 3.7, 1.7 and 1.4 with 4a830e98. Evicted ones took 1.4, 2.2 and 1.6, against 1.2, 2.2 and 1.4.
 **The hour after a restart was slower:** 2.0, 2.1 and 3.1 s, against 3.1, 5.3 and 2.7, though the busiest disk's time was about the same, at 1.6 to 2.2 s against 2.1 to 2.3.
-It makes about 3,000 reads in place of 700. A trace showed them to be `Warming`'s checks of the runs that were found on the disk, which run while no load is served, as while the cold writers start. That they cause the longer wall time was not shown.
+It makes about 3,000 reads in place of 700. A trace showed them to be `Warming`'s checks of the runs that were found on the disk, which run while no load is served, as while the cold writers start. That they cause the longer wall time was not shown. [On an idle machine](release-check.md#the-aged-hour-after-a-restart), the loss is 0.4 s, and most of it stays without them.
 The merging hours looked worse. In a traced one of 9.5 s, the added reads came while the cold writers were still reading, or after the search. The search itself took 6 s, with at most two other reads a second.
 That kind no longer ran at all at first: nodes now merge in different hours, and the rig waited for all of them. It now waits for one, where 0.6.0's hours have all four merging.
 

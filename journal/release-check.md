@@ -60,7 +60,7 @@ So have some members of `PackedBlock`, `Strings`, `RowTally`, `Spellings` and `I
 
 The search for repeated code found no logic worth sharing: its longest pairs are records' fields, options and methods that only delegate.
 
-## The last timings
+## The last timings of 0.5.0
 
 Each table is from one fresh machine with 32 threads of an EPYC of family 25, which ran nothing else. Every answer was checked. Figures are in the order run.
 
@@ -151,3 +151,115 @@ Three hours took over 4 s with the usual core-seconds. They presumably waited fo
 
 Waiting saves a fifth of the time and two fifths of the work. The second load ends after 1.2 to 1.3 s, against 4.0 to 5.9.
 At once is still slower than in a row. The first three loads end 0.6 to 0.7 s apart, and the rest 0.8 to 1.3. The cause was not traced.
+
+## The last timings of 0.7.0
+
+Each section is from one fresh machine with 32 threads of an EPYC, which ran nothing else. 0.6.0 is f77c00bd, and the two releases took turns. Every answer was checked, and figures are in the order run.
+
+### The hour against 0.6.0
+
+This is `bin/bench hourly --build-with-codes --hours 6`, with a83029d4 as 0.7.0.
+
+| Turn | The first load: seconds; core-seconds | Hours: seconds | Core-seconds |
+|---|---|---|---|
+| 1: 0.6.0 | 35.4; 568 | 1.94, 4.75, 1.50, 1.29, 1.34, 1.34 | 46.0, 32.7, 35.1, 34.2, 36.1, 35.5 |
+| 1: 0.7.0 | 31.2; 280 | 1.79, 1.27, 1.24, 1.25, 3.71, 1.30 | 47.4, 30.9, 30.8, 31.5, 34.0, 38.1 |
+| 2: 0.6.0 | 29.5; 283 | 1.59, 1.31, 1.33, 2.62, 1.25, 1.25 | 40.8, 32.1, 33.9, 33.1, 31.4, 32.3 |
+| 2: 0.7.0 | 35.3; 275 | 1.56, 1.30, 2.41, 1.32, 1.26, 1.25 | 39.7, 31.2, 32.7, 36.1, 32.0, 33.4 |
+| 3: 0.6.0 | 30.6; 265 | 4.33, 3.01, 1.21, 1.28, 1.23, 2.92 | 39.5, 30.7, 30.0, 33.1, 33.0, 33.1 |
+| 3: 0.7.0 | 33.0; 297 | 1.81, 1.58, 1.50, 3.25, 1.37, 1.34 | 46.2, 36.1, 35.0, 35.0, 34.6, 37.1 |
+| 0.7.0, with `--duckdb --plan UUID --rest 5 --hours 8` | 27.3; 325. `dd` took 5.7 s | 1.52, 1.34, 1.29, 1.47, 1.33, 1.37, 1.42, 1.35 | 39.7, 34.2, 31.1, 37.5, 33.8, 34.2, 36.5, 33.2 |
+| DuckDB, in that run | 9.83; 217 | 4.09, 4.34, 4.85, 5.46, 5.61, 5.41, 5.43, 5.97 | 96, 99, 108, 121, 128, 124, 129, 138 |
+
+**The hour on one machine is no quicker than 0.6.0's:** 1.36 s against 1.34. The ratio to DuckDB rose from 3.6 to 4.0 mostly because DuckDB took 5.42 s here, and 4.97 beside 0.5.0. DuckDB ran only once.
+The hours of 2.4 to 4.8 s took the usual core-seconds, and none came in the run that rested. The first load of the first turn was the first work of a fresh machine.
+
+### The other paths
+
+With a83029d4. Three turns were planned, but the two kept dictionaries filled the disk during 0.7.0's second `reads`. That run and both third turns failed with "the disk is full", and gave no figures. So the second turn's `--local` ran on a nearly full disk.
+The first four rows are `inputs --scale 0.1 --rest 0 --small-files 20000`, and DuckDB's are its better plan's medians beside 0.7.0. The others restarted a kept cluster, which grew from 300 million strings to 575.
+
+| Work | 0.6.0: two turns | 0.7.0: two turns | DuckDB |
+|---|---|---|---|
+| A tenth, in seconds | 0.60, 0.43, 0.43; 0.70, 0.43, 0.43 | 0.56, 0.43, 0.42; 0.50, 0.38, 0.40 | 0.70 |
+| 20,000 files | 2.96, 2.34, 2.31; 3.31, 2.27, 2.14 | 3.22, 2.47, 2.16; 2.99, 2.42, 2.37 | 1.69 |
+| `decode` | 0.78, 0.40, 0.38; 0.80, 0.37, 0.42 | 0.87, 0.37, 0.39; 0.91, 0.45, 0.39 | 0.56 |
+| `export` | 0.73, 0.61, 0.66; 0.75, 0.71, 0.67 | 0.74, 0.68, 0.65; 0.75, 0.77, 0.72 | 0.98 |
+| `hourly --load-arg=--local` | 4.34, 3.00, 2.83, 2.75; 4.37, 2.90, 2.86, 4.99 | 5.03, 3.01, 2.79, 2.98; 4.57, 3.40, 3.50, 6.15 | |
+| `reads --seconds 3`: the p99 during three loads, in ms | 26; 28 | 33 | |
+| Its encode and decode, in million keys a second | 7.3 and 13.4; 3.4 and 10.7 | 8.0 and 17.0 | |
+
+The last row is of 3 s on nodes that had only just started, so the manual keeps its older figure for warm ones.
+
+### Where the missed goals' time goes
+
+These are the commands' own phases. No profile was taken.
+
+| Work | Goal | Where the time goes |
+|---|---|---|
+| The hour: 1.36 s | 1.08 | Joining and staging take 0.65 s, reading 0.36, writing 0.15 and fetching codes 0.07. The phases don't overlap, and 34 core-seconds are 1.07 s of all 32 cores even if they did |
+| The first load: 27.3 s | 6.6 | Its commit takes 16.5 s, and begins only after 7.8 s of reading and joining. The codes and the output take 2.3 s more. [The disk is quick only in bursts](first-load.md), so `dd` has taken from 5 to 18 s for those bytes |
+| `--local`: 3.0 s in its first turn | 2.7 | 0.6 s lie outside the phases, in starting and ending the process. Preparing takes 0.52 s against a warm worker's 0.03, and reading 0.72 against 0.36. The command uses 33 core-seconds, which is twice a warm worker's |
+| A tenth: 0.43 s | 0.23 | The cores are busy for 0.16 s, with 5 core-seconds. Joining takes 0.13 s and reading 0.10, and four short phases and the command's start take 0.02 to 0.07 each |
+| 20,000 files: 2.45 s | 0.84 | Writing the 20,000 outputs takes 1.3 s and preparing 0.5. Each of these is mostly [the file system's serial work](other-inputs.md#what-stops-the-rest), and the warm load uses only 6 cores |
+| `decode`: 0.42 s | 0.28 | A worker's first takes 16 core-seconds against 4.3 later. A warm one uses 11 cores, and `dd` takes 0.1 s for its output, which DuckDB doesn't flush |
+| `export`: 0.73 s | 0.49 | `dd` of its output alone takes 0.45 to 0.55 s, and DuckDB flushes nothing |
+| Pinned reads during a load: 33 ms | 15 | Waking the callers' threads accounts for 4 ms. The rest was not traced here. The load takes most of the same cores, and [a trial with a low-priority worker](read-path.md#priorities-again-for-loads-alone) had 13 to 23 ms |
+
+### The aged hour after a restart
+
+On busy cores, [that hour had taken 3.1 s against 0.6.0's 2.1](dense-machines.md#the-aged-hours), and `Warming`'s checks of the runs found on the disk were suspected. So a trial build without that one call ran after each turn of a83029d4.
+This is `bin/aged-hour --cache 0 --node-cache 3072 --nodes 8 --shrink 64 --writers 8 --hours 2 --kinds usual,restarted`, three times.
+
+| Build | Usual hours, in seconds | After a restart | Its median | Its search and staging | MB read by the median node, at full size |
+|---|---|---|---|---|---|
+| 0.6.0 | 1.4, 1.4; 1.9, 2.0; 1.5, 1.5 | 1.4, 1.7; 2.2, 2.2; 1.6, 1.5 | 1.65 | 0.3 to 0.5 | 2 to 59 |
+| 0.7.0 | 1.4, 1.5; 1.7, 1.5; 1.4, 1.3 | 1.9, 2.4; 2.1, 2.0; 2.2, 2.0 | 2.05 | 0.3 to 0.9 | 79 to 100 |
+| Without the checks | | 2.4, 2.5; 2.0, 1.8; 2.0, 1.7 | 2.0 | 0.4 to 0.6 | 3 to 21 |
+
+The host kept the cores waiting for over 130 s in 0.6.0's second turn and in 0.7.0's first two, and for under 14 s in the others. So the third turns compare best.
+There 0.7.0 loses 0.55 s, and the trial 0.3. The checks thus cause the added reads, and about half of the loss at most.
+The rest is not explained. In that turn the cold writers used 11.3 to 12.2 core-seconds against 9.8 to 10.1, with or without the checks.
+The hour is 1.4 times a usual one, against a goal of 1.5, so the checks stay: without them, searches must make the same checks.
+
+### The stream
+
+`bin/bench streams` doesn't exist in 0.6.0, so one small program drove both releases through their own clients. It has 100 clients in one process, with calls of 50 rows at 23,000 rows a second, on two million strings in 256 shards.
+There is no TLS, and each request to the witness takes 20 ms. It checks that ids and codes are one to one, and that the new codes are dense. 0.7.0 is f9c01c1c.
+
+| Three turns | 0.6.0 | 0.7.0 |
+|---|---|---|
+| The first 20 s: p99, in ms | 15,750; 15,951; 16,270 | 400; 393; 1,444 |
+| The next 20 s: p50 | 7,974; 7,954; 8,227 | 202; 204; 231 |
+| Their p99 | 14,277; 15,084; 15,263 | 312; 315; 397 |
+| Their rows a second | 6,927; 6,084; 5,875 | 22,833; 22,816; 22,823 |
+| The nodes' cores | 8.3; 8.4; 8.4 | 1.2; 1.2; 1.7 |
+| Lone loads of 1,000 rows, for 5 s: p50 | 99; 99; 101 | 85; 85; 115 |
+| Their worst | 114; 109; 148 | 135; 135; 147 |
+
+0.6.0 falls ever further behind, so its waits only tell how long the run was. In 0.7.0's third turn the host kept the cores waiting for 1,371 s in 270, against 7 and 65 s in the others.
+
+Each turn of 0.7.0 then ran `bin/bench streams --tls --scale 0.001 --dictionary 3000000 --node-memory 2g --create-arg=--shards=256 --witness-delay 20` on eight cores, for [the manual](../docs/streams.md#speed). Earlier builds had p99s of 385, 409 and 447 ms.
+With the third node frozen, the worst calls took 2,135, 2,175 and 2,218 ms, where an earlier build's one idle run had 1,480. Since e6e341ca, "latest" waits for every voter or for the witness. That this is the cause was not shown.
+
+### The loss of a zone
+
+`bin/faults time` ran at f9c01c1c beside those streams, as four clusters on six cores each. No record had a violation. The earlier column is of three runs before e6e341ca and fd1907e8 changed the gate, on another machine.
+
+| Failure | Earlier | Three runs |
+|---|---|---|
+| The leader's zone loses power: the gap, in seconds | 1.6 to 1.8 | 1.61, 1.68, 1.35 |
+| With six nodes | 1.3 to 2.1 | 1.93, 2.03, 2.05 |
+| **Another voter then restarts** | 3.6 to 4.2 | **6.19,** 4.26, **5.74** |
+| With six nodes | 3.2 to 4.6 | 3.86, 4.39, 4.86 |
+| A new volume, while another restarts | 3.2 to 3.5 | 3.41, 3.09, 4.66 |
+| With six nodes | 1.3 to 1.8 | 1.47, 1.80, 2.78 |
+| The leader's zone can't reach the witness | 5.8 to 6.5 | 7.05, 5.80, 6.03 |
+| A witness of 200 ms: a load | 0.26 to 0.29 | 0.27, 0.30, 0.32 |
+| New addresses | 5.6 to 6.7 | 6.52, 7.85, 10.21 |
+| Of that, after their start | 3.0 to 3.2 | 2.85, 4.20, 6.47 |
+| A cut link: the median load against the calm's | 0.80 to 1.19 | 0.83 to 1.01, 0.78 to 1.05, 0.53 to 1.20 |
+| A lossy zone | 0.88 to 1.25 | 0.94, 0.94, 0.67 |
+| A far zone | 0.82 to 1.04 | 0.83, 0.90, 1.18 |
+
+The third run met the busy host. But the gap of 6.19 s came in the quietest run, and misses the goal of 5. It was not traced.

@@ -18,7 +18,7 @@ checked. Other work was running, which `others` shows; the third hour is not to 
 A UUID took 21.8 bytes on each replica, index included.
 
 The reasons for the design are in [protocol.md](protocol.md), [storage.md](storage.md) and [packing.md](packing.md).
-[hourly-load.md](hourly-load.md) tells what changed afterwards.
+[hourly-load.md](hourly-load.md) tells what changed afterwards, and [0.7.0 ran in turns with it](release-check.md#the-frozen-code-against-the-baseline).
 
 ## How a share is checked alone
 

@@ -174,6 +174,22 @@ This is `bin/bench hourly --build-with-codes --hours 6`, with a83029d4 as 0.7.0.
 **The hour on one machine is no quicker than 0.6.0's:** 1.36 s against 1.34. The ratio to DuckDB rose from 3.6 to 4.0 mostly because DuckDB took 5.42 s here, and 4.97 beside 0.5.0. DuckDB ran only once.
 The hours of 2.4 to 4.8 s took the usual core-seconds, and none came in the run that rested. The first load of the first turn was the first work of a fresh machine.
 
+### The frozen code against the baseline
+
+[The baseline](baseline.md), d92ba93, ran its own `bin/bench hourly --hours 3` at full size. 0.7.0 is 00dddba9, with `--build-with-codes --hours 6`. So only 0.7.0's first load writes codes.
+
+| Turn | The first load: seconds; core-seconds | Hours: seconds | Core-seconds | The host kept the cores waiting, s |
+|---|---|---|---|---|
+| 1: baseline | 56.6; 833 | 4.75, 4.45, 4.96 | 107, 103, 116 | 75 |
+| 1: 0.7.0 | 32.6; 291 | 4.51, 1.28, 1.31, 1.26, 2.63, 1.77 | 40.8, 32.6, 32.4, 32.0, 34.2, 34.0 | 7 |
+| 2: baseline | 38.3; 481 | 4.77, 4.63, 5.21 | 112, 105, 104 | 6 |
+| 2: 0.7.0 | 26.3; 302 | 5.03, 1.70, 1.53, 1.75, 2.10, 1.63 | 46.0, 35.5, 33.1, 35.1, 37.9, 36.8 | 189 |
+| 3: baseline | 48.5; 470 | 6.20, 6.64, 6.66 | 130, 137, 132 | 435 |
+| 3: 0.7.0 | 31.5; 301 | 4.26, 4.12, 1.26, 1.26, 1.26, 3.23 | 41.7, 31.2, 31.6, 33.7, 31.4, 31.6 | 199 |
+
+By the medians of the first three hours, 0.7.0 is 2.9 times as fast, and 3.4 by core-seconds. The baseline has no worker, so it starts a writer for each hour.
+The six hours of over 2.5 s lost their time in the two phases that flush. Writing took 1.3 to 2.1 s against the usual 0.14, and in four of them the commit took 1.2 to 1.3 s against 0.03.
+
 ### The other paths
 
 With a83029d4. Three turns were planned, but the two kept dictionaries filled the disk during 0.7.0's second `reads`. That run and both third turns failed with "the disk is full", and gave no figures. So the second turn's `--local` ran on a nearly full disk.

@@ -49,9 +49,3 @@ But `Promises.passesOver` takes a run for a rerun only if its `--append` is the 
 That change has been made. It accepts more orders of commands, and the writer has always passed over such a partition for any rerun.
 
 Once, in a whole run of the suite, `StatusPageTest` waited three minutes for a real cluster's page to show its dictionary. It passed in the run before, and alone afterwards. What the page showed was not kept.
-
-## A seed that fails by the check's mistake
-
-At c3545e1b, and without that commit, seed 6600113 fails `ActsOnlyOnceWitnessed`. The suite doesn't run it, and the check has not been changed.
-A slow node staged a segment of shard 1, and its sync of the folder ended 68 ms after that shard had left it. The running node never took the segment in, and was a version behind in that shard. It then swept the file, before the witness had the move.
-It kept every slab of the shard that it had used, and the shard's three holders had the version. `isLateCopy` excuses such a file only if the segment was copied from another node, and this node had built it itself.

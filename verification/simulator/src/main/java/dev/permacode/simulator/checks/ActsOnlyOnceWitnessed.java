@@ -34,6 +34,9 @@ final class ActsOnlyOnceWitnessed extends Check {
 
   private final Set<StagingId> stagings = new LinkedHashSet<>();
 
+  /** Also those whose outcome the witness has. */
+  private final Set<StagingId> everStaged = new LinkedHashSet<>();
+
   /** A writer that fails deletes both names. Its file may be whole, but nothing rests on it. */
   private final Set<String> deletedUnfinished = new HashSet<>();
 
@@ -45,10 +48,6 @@ final class ActsOnlyOnceWitnessed extends Check {
 
   /** A slow disk may finish a repair's file long after its last strings were fetched. */
   private final Set<String> begunByRepairs = new HashSet<>();
-
-  private record Copied(String node, StagingId staging, int shard) {}
-
-  private final Set<Copied> copies = new LinkedHashSet<>();
 
   /** By the thread that has renamed the file, and has yet to sync its folder. */
   private final Map<Object, String> namesToSync = new HashMap<>();
@@ -72,13 +71,13 @@ final class ActsOnlyOnceWitnessed extends Check {
   @Override
   public void request(SimProcess from, SimProcess to, Request<?> request) {
     if (request instanceof NodeRequest.Stage stage && is(stage.dictionary())) {
-      stagings.add(StagingId.of(stage.attempt(), stage.runs()));
+      StagingId staging = StagingId.of(stage.attempt(), stage.runs());
+      stagings.add(staging);
+      everStaged.add(staging);
     } else if (request instanceof NodeRequest.Salvage salvage && is(salvage.dictionary())) {
       repairedAtNanos.put(from.name(), cluster.world.nanos());
     } else if (request instanceof NodeRequest.Copy copy && is(copy.dictionary())) {
-      for (int shard : copy.shards()) {
-        copies.add(new Copied(from.name(), copy.staging(), shard));
-      }
+      everStaged.add(copy.staging());
     }
   }
 
@@ -159,6 +158,7 @@ final class ActsOnlyOnceWitnessed extends Check {
       require(
           Stream.concat(Stream.of(layout()), placed.stream())
               .flatMapToInt(it -> Arrays.stream(it.shardsOf(before.member())))
+              .filter(it -> !isLateSegment(process, file, it, before, after))
               .allMatch(it -> !before.hasStaged(staging, it) || after.hasStaged(staging, it)),
           () -> process.name() + " deletes " + file + " before the witness has its load's abort");
     }
@@ -172,7 +172,7 @@ final class ActsOnlyOnceWitnessed extends Check {
               || layout().holds(before.member(), shard)
               || after.holds(shard, version)
               || !before.holds(shard, version)
-              || isLateCopy(process, file, shard, before, after),
+              || isLateSegment(process, file, shard, before, after),
           () ->
               process.name()
                   + " deletes "
@@ -182,15 +182,14 @@ final class ActsOnlyOnceWitnessed extends Check {
     }
   }
 
-  /** A staged copy whose name was synced after the shard had left has never counted either. */
-  private boolean isLateCopy(
+  /** A segment, built or copied, whose name was synced after its shard left has never counted. */
+  private boolean isLateSegment(
       SimProcess node, String file, int shard, Autopsy before, Autopsy after) {
     Layout then = layoutOnceNamed.get(node.name() + file);
     return then != null
         && !then.holds(before.member(), shard)
-        && copies.stream()
-            .filter(it -> it.node().equals(node.name()) && it.shard() == shard)
-            .map(Copied::staging)
+        && !layout().holds(before.member(), shard)
+        && everStaged.stream()
             .anyMatch(it -> before.hasStaged(it, shard) && !after.hasStaged(it, shard));
   }
 

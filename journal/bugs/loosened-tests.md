@@ -511,10 +511,27 @@ Two plants moved to scripted tests because their searches had stopped finding th
 
 A reader who did not write it (a model) then read da2b0633, for [seed 350](scenario-leaves-no-voter-a-way-to-fence.md), and ran nothing. It is right: every voter that was left was cut off from the witness, and the manual says that a restarted one then waits. The way back is given only in that case, and within the same two minutes.
 
-`MonitorTest` counted a new worker's own requests for the status among those that polling must not cause, so its cluster now has no worker. No second reader has seen that.
+`MonitorTest` counted a new worker's own requests for the status among those that polling must not cause, so its cluster now has no worker. A second reader (a model) found that as strict.
 
 A reader who wrote neither (a model) read two more, and ran nothing. `UnknownOutcomesTest` (55d32211) now has a real takeover in place of a swap of the witness's files, which had also rolled a record back. It is as strict.
 `RivalsTest` (28f46bd0) keeps its old script as an expected failure, since [the product stalls](handovers-keep-an-outrun-resume-going.md). The script that passes keeps the lead from moving, so it is narrower, and its assertions are the same.
 The same reader read 3ba5d225, which lets `SimulationTest` excuse one failure of seed 3810, by its exact message, as [a known bug](old-record-keeps-a-dropped-dictionarys-code.md). All other failures counted as before, and the excuse went with the fix.
 
 Seeds 1 to 40 once gave other events in a forked JVM of 1 GB. Clearing soft references does change seeds, so the forks now have 3 GB. But that cause is not proven: nine further runs, one of them in 1 GB, all agreed.
+
+## The last changes before 0.7.0
+
+Each was read by a model that had not written it, unless its row says otherwise.
+
+| Change | Verdict |
+|---|---|
+| `ModelPromises` forbids the loss of any row before a run's own bound, and not only an emptied day | Stricter. |
+| `ZonesTest` takes the usual median over 15 s, not 3 | The limit is the same, and its base is steadier. It was changed after the test had failed. |
+| `GrowthTest`, `SlowNodesTest`, `UnknownOutcomesTest` and `RivalsTest` set up their cases more surely (e6e341ca) | The assertions are the same. `UnknownOutcomesTest` no longer meets a leader that has only just been elected. |
+| `ReplacedProcessTest` allows a replaced voter 9 s from its wake to exit, where it allowed 2 s after a load | **Looser.** The old limit held in only 4 of 16 seeds. |
+| `StoppedDecodesTest` and `LostErasuresTest` no longer ask a restored cluster to decode without its witness | The product now refuses that on purpose. |
+| `LostErasuresTest.aListHitsNoOtherStringThatHasItsCode` uses a loaded string | **The promise is narrower:** an import that pairs an erased code with an unrelated value loses that value. |
+| `LogCluster` keeps all that a confirming leader has applied | At least as strict. |
+| `ActsOnlyOnceWitnessed` excuses [a late segment](late-segment-fails-the-witness-check.md) that was built, and after an abort too | **A wider excuse,** for segments that never counted. It still catches its planted bugs. |
+| Three planted bugs gained a second edit | A new guard had made the first edit harmless. |
+| `SimulationTest` excuses named failures of a few seeds, and `SlowDisksTest` one of seed 20 | They are [open bugs](../../docs/known-issues.md). These had no second reader. |

@@ -190,6 +190,13 @@ The hours of 2.4 to 4.8 s took the usual core-seconds, and none came in the run 
 By the medians of the first three hours, 0.7.0 is 2.9 times as fast, and 3.4 by core-seconds. The baseline has no worker, so it starts a writer for each hour.
 The six hours of over 2.5 s lost their time in the two phases that flush. Writing took 1.3 to 2.1 s against the usual 0.14, and in four of them the commit took 1.2 to 1.3 s against 0.03.
 
+All three first hours were slow, where a83029d4's had taken 1.6 to 1.8 s, which looked like a regression from the last fixes. In turns on a third machine it is none: both builds have such hours, with the same phases. This is `--hours 2`.
+
+| Build | The first loads, in seconds | Hours |
+|---|---|---|
+| a83029d4 | 40.9; 30.6; 47.2 | 4.38, 1.91; 4.73, 4.52; 1.65, 1.39 |
+| 00dddba9 | 32.1; 37.3; 34.8 | 1.80, 1.44; 1.82, 1.66; 4.68, 1.55 |
+
 ### The other paths
 
 With a83029d4. Three turns were planned, but the two kept dictionaries filled the disk during 0.7.0's second `reads`. That run and both third turns failed with "the disk is full", and gave no figures. So the second turn's `--local` ran on a nearly full disk.

@@ -152,6 +152,31 @@ Three hours took over 4 s with the usual core-seconds. They presumably waited fo
 Waiting saves a fifth of the time and two fifths of the work. The second load ends after 1.2 to 1.3 s, against 4.0 to 5.9.
 At once is still slower than in a row. The first three loads end 0.6 to 0.7 s apart, and the rest 0.8 to 1.3. The cause was not traced.
 
+## The checks of 0.7.0
+
+The product's code last changed at c3545e1b. All of these ran on one crowded machine of 32 cores. Testers and readers were models that had written none of the code.
+
+| Check | Code | Result |
+|---|---|---|
+| Seven testers, on tables, standbys, streams, upgrades, SQL, the fence and the newest fixes | a83029d4 to 9f43c5e1 | Their wrong answers are fixed, each with a page in [bugs/](bugs/) or in [iceberg.md](iceberg.md#catching-up). No tester has seen the fixes for Spark, Trino, Flink, leases or imports. |
+| Clusters and outputs of formats 1 to 5, with kills during the first start | a83029d4 | All opened whole. |
+| [The earlier bugs' scripts](bugs/scripts-with-changed-steps.md) | db0ae8ea | 516 of 517 runs pass, and the other is a stated limit. |
+| An independent record of clients, judged against the promises: six runs, with 75 faults and 69,089 calls | db0ae8ea, 310fc4cb | Restored disks decoded erased values for 3 s, which is fixed. All else held. |
+| The same once more, with five voters and a witness in MinIO | Final | Every answer was right, and that fault's script passes. "Latest" was refused for 51 s: see below. |
+| `bin/faults`, 33 of its 46 trials | Final | See below. |
+| Twelve more of its trials | c9faad42, e1f5ff83 | All pass. `spellings` did not run. |
+
+**The refused "latest".** The lead changed just as the witness was cut off, probably after a pause of 389 ms. A new leader gives no "latest" until the witness has vouched for its catalog, even if every voter answers.
+Pinned decodes went on. The promise had left that case out, and now states it. The run stands as a breach.
+
+**The trials.** None lost or changed a confirmed code, but seven failed:
+
+| Trials | Why |
+|---|---|
+| `five`, `large`, `each-relay`, `zones-of-one` | A cold start's [`resume --nothing-lost` was refused needlessly](bugs/resume-overlooks-the-logs-tail.md), which ended each early. In all four the version had been in flight at the freeze, and surviving logs had it. In `each-relay`, two survivors had even saved its commit. |
+| `zones-of-two`, `joined-loads` | WHOLE found a version that nobody had sent, which added no string. In the first, the record suggests that a call was retried at another joiner, and that its abandoned try committed later, as the manual allows. `LoadRules` assumes that an answered call is in no later version. It should accept one that adds none of that call's strings, and is not yet changed. The second was not traced. |
+| `three-a` | It was stopped after 25 minutes, before its record was judged. |
+
 ## The last timings of 0.7.0
 
 Each section is from one fresh machine with 32 threads of an EPYC, which ran nothing else. 0.6.0 is f77c00bd, and the two releases took turns. Every answer was checked, and figures are in the order run.

@@ -166,7 +166,7 @@ The product's code last changed at c3545e1b. All of these ran on one crowded mac
 | `bin/faults`, 33 of its 46 trials | Final | See below. |
 | Twelve more of its trials | c9faad42, e1f5ff83 | All pass. `spellings` did not run. |
 | 1,000 fresh seeds, from 7700001 | Final | All pass. |
-| `demo` and the README's example, in a fresh clone and in the archive | af80f254 | Both work. |
+| `demo` and the README's example, in a fresh clone and in the archive | Final | Both work. |
 
 **The refused "latest".** The lead changed just as the witness was cut off, probably after a pause of 389 ms. A new leader gives no "latest" until the witness has vouched for its catalog, even if every voter answers.
 Pinned decodes went on. The promise had left that case out, and now states it. The run stands as a breach.

@@ -171,6 +171,9 @@ The product's code last changed at c3545e1b. All of these ran on one crowded mac
 **The refused "latest".** The lead changed just as the witness was cut off, probably after a pause of 389 ms. A new leader gives no "latest" until the witness has vouched for its catalog, even if every voter answers.
 Pinned decodes went on. The promise had left that case out, and now states it. The run stands as a breach.
 
+**The suite.** In a fresh clone of ee996557 it took 23:20, beside other checks, with 5,857 passes and two failures. A planted bug in the leases was not caught, since its test's one schedule did not reach the lease. Of 16 schedules 9 catch it, and all pass without it, so the test now has a second.
+In `VersionsTest`, `verify` found that a node refused connections. Its log was not kept, and the cause is not known. A tester had also seen a node vanish once, with no line in its log.
+
 **The trials.** None lost or changed a confirmed code, but seven failed:
 
 | Trials | Why |

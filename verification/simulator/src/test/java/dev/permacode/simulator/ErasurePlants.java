@@ -76,7 +76,7 @@ final class ErasurePlants {
               new Edit("server.leader.DecodeLeases", "matched > voters.size() / 2", "matched > 0")),
           new Plant(
               "an answer from before the leader's pause vouches",
-              "test StoppedDecodesTest norDoAnswersThatWaitedOutItsPause",
+              "test StoppedDecodesTest norDoTheyIfThePauseComesLater",
               new Edit("server.leader.DecodeLeases", "pulses.recentHealthAt(", "pulses.healthAt(")),
           new Plant(
               "a lacked list is forgotten once the witness has lost it",

@@ -178,6 +178,13 @@ class StoppedDecodesTest extends OperatedCluster {
     assertThat(leader.leadingTerm()).isEqualTo(term);
   }
 
+  /** Only about half of such schedules reach the lease, so here is another. */
+  @Test
+  void norDoTheyIfThePauseComesLater() {
+    scene.world.runFor(Duration.ofMillis(700));
+    norDoAnswersThatWaitedOutItsPause();
+  }
+
   private void restoreAllBut(Host sleeper) {
     sleeper.process().pause();
     loseAnErasureBehind(sleeper);

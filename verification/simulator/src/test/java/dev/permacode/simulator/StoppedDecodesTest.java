@@ -159,6 +159,17 @@ class StoppedDecodesTest extends OperatedCluster {
   /** Those answers are from processes that are gone when it wakes, and its next pulses are late. */
   @Test
   void norDoAnswersThatWaitedOutItsPause() {
+    wakeTheLeaderToOldAnswers();
+  }
+
+  /** Only about half of such schedules reach the lease, so here is another. */
+  @Test
+  void norDoTheyIfThePauseComesLater() {
+    scene.world.runFor(Duration.ofMillis(700));
+    wakeTheLeaderToOldAnswers();
+  }
+
+  private void wakeTheLeaderToOldAnswers() {
     Host leader = cluster.leader().orElseThrow();
     List<Runnable> answers = new ArrayList<>();
     cluster.network.setDetainer(
@@ -176,13 +187,6 @@ class StoppedDecodesTest extends OperatedCluster {
 
     assertNoneGetsAnnForSeconds(2);
     assertThat(leader.leadingTerm()).isEqualTo(term);
-  }
-
-  /** Only about half of such schedules reach the lease, so here is another. */
-  @Test
-  void norDoTheyIfThePauseComesLater() {
-    scene.world.runFor(Duration.ofMillis(700));
-    norDoAnswersThatWaitedOutItsPause();
   }
 
   private void restoreAllBut(Host sleeper) {

@@ -13,6 +13,8 @@
 `Catalog.milestone` lists the resumptions of present dictionaries only. So after the drop, `Milestones.isResumedSince` took the resumption of step 1, which both histories share, for a rival's. That method is the same in `f77c00bd`.
 With that one resumption counted as the catalog's own, loads went on and the seed passed.
 
+**Test.** `AbsentFromAResumeTest`, which is expected to fail. It needs a leader that has heard of the lost change from no other node.
+
 **Meanwhile.** Run `resume --after` again for each dictionary, with that node running. In this seed both then took loads, and still did a minute after the leader had restarted.
 
 | Option | Verdict |

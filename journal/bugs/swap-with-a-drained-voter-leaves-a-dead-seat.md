@@ -11,6 +11,7 @@ It is open. No code or version is lost, and no answer is wrong.
 - **Cause:** Two rules refill a seat, and neither applies. `Reseating.keepOrRefill` gives it to the node at its address, but that one has a seat already.
   `Seats` sees four addresses where it wants five, and looks for a candidate. It takes a drained node only for a vacant seat, and it calls a seat vacant only if its address has no member.
 - **Wrong guess:** The fence's runs, which had just changed and had stalled voters before. The leader's surveys show all five nodes past their gates. Both rules are as in `f77c00bd`, where we have not tried these steps.
+- **Test:** `VacatedSeatTest.aDrainedVoterThatSwapsFoldersOnAFullDiskTakesItsSeatBack`, which is expected to fail. It needs no election, and showed the bug on each of ten seeds at 1fa92428.
 - **Meanwhile:** Add a node. By our reading `Seats` then asks for five addresses, and that change drops the dead seat. We have not run that.
 
 | Option | Verdict |

@@ -12,12 +12,14 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter's seat waits for a node to take it. */
 class VacatedSeatTest {
@@ -30,14 +32,7 @@ class VacatedSeatTest {
     List<Host> others = scene.cluster.hosts().stream().filter(it -> !it.equals(leader)).toList();
     Host drained = others.getFirst();
     Host moved = others.getLast();
-    CompletableFuture<Boolean> drain =
-        scene.new Client()
-            .start(
-                it -> {
-                  it.drain(drained.address());
-                  return true;
-                });
-    assertThat(scene.finish(drain).exceptionNow()).hasMessageContaining("once you add a node");
+    drainWithNoSuccessor(scene, drained);
     if (drainedIsDown) {
       drained.losePower();
     }
@@ -112,5 +107,46 @@ class VacatedSeatTest {
     scene.awaitStatus(
         status ->
             status.problems().isEmpty() && status.nodes().stream().allMatch(it -> it.voter()));
+  }
+
+  /** The drained voter gives up its log at its new address, and can't save another. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aDrainedVoterThatSwapsFoldersOnAFullDiskTakesItsSeatBack(long seed) throws Exception {
+    Scene scene = new Scene(seed, 5, 5, 4, 64 << 20);
+    scene.world.allowLoggedErrors(true);
+    scene.world.runFor(Duration.ofSeconds(6));
+    Host leader = scene.cluster.leader().orElseThrow();
+    List<Host> others = scene.cluster.hosts().stream().filter(it -> !it.equals(leader)).toList();
+    Host drained = others.getFirst();
+    Host sound = others.getLast();
+    drainWithNoSuccessor(scene, drained);
+
+    drained.swapDrivesWith(sound);
+    sound.drive().leaveRoomFor(0);
+    sound.startIfDown();
+    scene.world.runFor(Duration.ofSeconds(8));
+    drained.startIfDown();
+    scene.world.runFor(Duration.ofSeconds(20));
+    sound.drive().mend();
+    sound.startIfDown();
+    scene.world.runFor(Duration.ofMinutes(1));
+
+    ClusterStatus status = scene.new Client().call(Permacode::status);
+    assertThat(status.nodes()).hasSize(5).allMatch(it -> it.up());
+    KnownIssue.expectFailure(
+        "swap-with-a-drained-voter-leaves-a-dead-seat",
+        () -> assertThat(status.nodes()).as("%s", status.problems()).allMatch(it -> it.voter()));
+  }
+
+  private static void drainWithNoSuccessor(Scene scene, Host voter) {
+    CompletableFuture<Boolean> drain =
+        scene.new Client()
+            .start(
+                it -> {
+                  it.drain(voter.address());
+                  return true;
+                });
+    assertThat(scene.finish(drain).exceptionNow()).hasMessageContaining("once you add a node");
   }
 }

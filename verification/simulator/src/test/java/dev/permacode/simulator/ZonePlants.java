@@ -6,6 +6,8 @@ import java.util.List;
 /** Bugs in the rules of journal/zones.md. */
 final class ZonePlants {
   private static final String TEST = "test ZonesTest ";
+  private static final String MOVES = "test MovesAmongZonesTest ";
+  private static final String PLAN = "server.leader.MovePlan";
   private static final String RACKS = "server.leader.AbsentRacks";
 
   static final List<Plant> ALL =
@@ -33,7 +35,15 @@ final class ZonePlants {
           new Plant(
               "a rack is rebuilt onto disks that it would fill",
               TEST + "aRackIsRebuiltInTheEndButOnlyOnceThereIsRoom",
-              new Edit(RACKS, "hasRoom = haveRoomForTheAbsent(topology)", "hasRoom = true")));
+              new Edit(RACKS, "hasRoom = haveRoomForTheAbsent(topology)", "hasRoom = true")),
+          new Plant(
+              "a replica leaves its rack for one that has another",
+              MOVES + "whenTwoZonesGrow",
+              new Edit(PLAN, ".filter(move -> !crowds(move, goal))", "")),
+          new Plant(
+              "a stand-in home crowds a rack",
+              MOVES + "whenADrainedReplicasOnlyHomeInItsZoneIsDown",
+              new Edit(PLAN, ".filter(other -> !crowds(other, target))", "")));
 
   private ZonePlants() {}
 }

@@ -4,6 +4,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Layout.Move;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Chooses which of a dictionary's replicas are copied next, and to where. */
+/**
+ * Chooses which of a dictionary's replicas are copied next, and to where. No move puts more of a
+ * shard's replicas in one rack than it has now or will have in the end, since loads could then be
+ * confirmed in that rack alone. Only a shard that lacks its majority takes any home.
+ */
 final class MovePlan {
   /** How many replicas a node may be receiving at once. */
   private static final int MOVES_TO_A_NODE = 16;
@@ -38,6 +43,7 @@ final class MovePlan {
   private final Office office;
   private final Pulses pulses;
   private final Outages outages;
+  private final Topology topology;
   private final Layout layout;
   private final Set<Integer> staying;
   private final Set<Move> begun;
@@ -59,6 +65,7 @@ final class MovePlan {
     this.office = office;
     this.pulses = pulses;
     this.outages = outages;
+    this.topology = office.catalog.topology();
     this.layout = layout;
     this.target = goal.layout();
     this.staying = goal.eligible().stream().map(Member::id).collect(Collectors.toSet());
@@ -73,7 +80,7 @@ final class MovePlan {
     shards().forEach(shard -> movesOf(target, shard).forEach(move -> add(move, goal.eligible())));
     if (wanted.stream().noneMatch(move -> outages.hasRoom(move.to()))) {
       wanted.addAll(
-          new Evacuation(pulses, layout, move -> standIns(move, goal.eligible()))
+          new Evacuation(pulses, layout, move -> safeStandIns(move, goal.eligible()))
               .plan(goal.eligible()));
     }
   }
@@ -103,14 +110,16 @@ final class MovePlan {
         .sorted(Comparator.comparing((Move move) -> outages.of(move.from())).reversed())
         .flatMap(move -> Stream.concat(Stream.of(move), standIns(move, later.eligible())))
         .filter(move -> outages.hasRoom(move.to()))
+        .sorted(Comparator.comparing(move -> crowds(move, later.layout())))
         .forEach(rescues::add);
   }
 
   private void add(Move move, List<Member> eligible) {
     boolean mayBegin = outages.hasRoom(move.to());
     if (!staying.contains(move.from()) && isStuck(move.to())) {
-      if (standIns(move, eligible).findAny().isPresent()) {
-        standIns(move, eligible).forEach(wanted::add);
+      List<Move> others = safeStandIns(move, eligible).toList();
+      if (!others.isEmpty()) {
+        wanted.addAll(others);
         return;
       }
       // A disk that counts as full may well have room for this replica.
@@ -128,24 +137,42 @@ final class MovePlan {
         : pulses.silence(node).compareTo(LONGER_THAN_A_RESTART) > 0;
   }
 
-  /** Other homes for a replica that must move and whose own is stuck, in a new rack if possible. */
+  /** Other homes for a replica that must move and whose own is stuck, the least crowded first. */
   private Stream<Move> standIns(Move move, List<Member> eligible) {
-    Set<String> racks =
-        eligible.stream()
-            .filter(member -> layout.holds(member.id(), move.shard()))
-            .map(Member::rack)
-            .collect(Collectors.toSet());
     return eligible.stream()
         .filter(member -> outages.hasRoom(member.id()) && !layout.holds(member.id(), move.shard()))
-        .sorted(Comparator.comparing(member -> racks.contains(member.rack())))
-        .map(member -> new Move(move.shard(), move.from(), member.id()));
+        .map(member -> new Move(move.shard(), move.from(), member.id()))
+        .sorted(Comparator.comparingLong(this::mostInARackAfter));
   }
 
+  private Stream<Move> safeStandIns(Move move, List<Member> eligible) {
+    return standIns(move, eligible).filter(other -> !crowds(other, target));
+  }
+
+  /**
+   * Every leaving holder has such a move, and so has every new one: within its rack, or else from a
+   * rack that has more than the goal gives it to one that has fewer.
+   */
   private Stream<Move> movesOf(Layout goal, int shard) {
     return IntStream.of(layout.holdersOf(shard))
         .filter(from -> !goal.holds(from, shard))
         .boxed()
-        .flatMap(from -> lacking(layout, goal, shard).mapToObj(to -> new Move(shard, from, to)));
+        .flatMap(from -> lacking(layout, goal, shard).mapToObj(to -> new Move(shard, from, to)))
+        .filter(move -> !crowds(move, goal));
+  }
+
+  private boolean crowds(Move move, Layout goal) {
+    return mostInARackAfter(move)
+        > Math.max(
+            Racks.mostInOne(topology, IntStream.of(layout.holdersOf(move.shard()))),
+            Racks.mostInOne(topology, IntStream.of(goal.holdersOf(move.shard()))));
+  }
+
+  private long mostInARackAfter(Move move) {
+    return Racks.mostInOne(
+        topology,
+        IntStream.of(layout.holdersOf(move.shard()))
+            .map(node -> node == move.from() ? move.to() : node));
   }
 
   /** The nodes that should hold the shard, and don't yet. */
@@ -180,7 +207,7 @@ final class MovePlan {
             .thenComparing(move -> !begun.contains(move)));
     long stringsEach = office.catalog.shardSizes(layout.spec().id()).getMax();
     long mostHomeless = Math.max(MOVES_TO_A_NODE, FEW_STRINGS / (stringsEach + 1));
-    int[] incoming = new int[office.catalog.topology().members().size()];
+    int[] incoming = new int[topology.members().size()];
     int[] outgoing = new int[incoming.length];
     Set<Integer> moving = new HashSet<>();
     List<Move> moves = new ArrayList<>();

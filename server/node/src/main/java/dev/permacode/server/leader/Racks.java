@@ -7,7 +7,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Topology;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,27 +18,30 @@ import java.util.stream.Stream;
 final class Racks {
   private Racks() {}
 
-  /** None if the nodes are not spread over racks, or for layouts that are about to change. */
+  /** None if the nodes are not spread over racks. */
   static Optional<String> warning(Topology topology, List<Layout> settled) {
     if (!areInUse(topology)) {
       return Optional.empty();
     }
-    List<String> vital =
-        settled.stream()
-            .filter(layout -> spare(layout) > 0)
-            .flatMap(
-                layout ->
-                    IntStream.range(0, layout.spec().shards())
-                        .boxed()
-                        .flatMap(shard -> vitalTo(topology, layout, shard)))
-            .distinct()
-            .sorted()
-            .toList();
+    List<String> vital = vitalTo(topology, topology.layouts());
     return vital.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "Loads would stop with the loss of any one of these racks, since each has too many of a shard's replicas: %s. Add nodes in other racks."
-                .formatted(StatusReport.names(vital)));
+            "Loads would stop with the loss of any one of these racks, since each has too many of a shard's replicas: %s. %s"
+                .formatted(
+                    StatusReport.names(vital),
+                    vitalTo(topology, settled).isEmpty()
+                        ? "Replicas are moving, so look again when they have moved."
+                        : "Add nodes in other racks."));
+  }
+
+  /** How many of the nodes the fullest rack has. Those with no rack count as one rack. */
+  static long mostInOne(Topology topology, IntStream nodes) {
+    return Collections.max(countByRack(topology, nodes).values());
+  }
+
+  private static Map<String, Long> countByRack(Topology topology, IntStream nodes) {
+    return nodes.mapToObj(topology::member).collect(groupingBy(Member::rack, counting()));
   }
 
   /** Clients and empty folders find the cluster only through its seeds, whichever nodes vote. */
@@ -86,14 +89,22 @@ final class Racks {
     return layout.spec().replicas() - layout.spec().majority();
   }
 
+  private static List<String> vitalTo(Topology topology, List<Layout> layouts) {
+    return layouts.stream()
+        .filter(layout -> spare(layout) > 0)
+        .flatMap(
+            layout ->
+                IntStream.range(0, layout.spec().shards())
+                    .boxed()
+                    .flatMap(shard -> vitalTo(topology, layout, shard)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   private static Stream<String> vitalTo(Topology topology, Layout layout, int shard) {
-    Map<String, Long> replicas =
-        Arrays.stream(layout.holdersOf(shard))
-            .mapToObj(node -> topology.member(node).rack())
-            .filter(rack -> !rack.isEmpty())
-            .collect(groupingBy(rack -> rack, counting()));
-    return replicas.entrySet().stream()
-        .filter(rack -> rack.getValue() > spare(layout))
+    return countByRack(topology, IntStream.of(layout.holdersOf(shard))).entrySet().stream()
+        .filter(rack -> !rack.getKey().isEmpty() && rack.getValue() > spare(layout))
         .map(Map.Entry::getKey);
   }
 }

@@ -70,6 +70,7 @@ public record Checks(
             new DurableOnAMajority(cluster, ledger),
             new DeletesOnlyTheNeedless(cluster, ledger),
             new DrainsAreFinal(cluster, ledger),
+            new RacksStayApart(cluster, ledger),
             new ActsOnlyOnceWitnessed(cluster, ledger),
             checks.codes,
             checks.told)

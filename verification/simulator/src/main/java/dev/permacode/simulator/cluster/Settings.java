@@ -57,6 +57,9 @@ public record Settings(
   /** A {@link #hashSeed} for which it {@link #hasRacks}. */
   public static final long SEED_WITH_RACKS = 3;
 
+  /** A {@link #hashSeed} for which the hosts n0, n1, n2 and so on lie in three racks in turn. */
+  public static final long SEED_WITH_ZONES = 8;
+
   public static final Duration OFTEN = Duration.ofSeconds(4);
 
   /** No scrub falls within a run, so only readers and verify can find damage. */

@@ -25,6 +25,7 @@ final class EncodeCommand extends CodingCommand {
   @Mixin final ReadingOptions values = new ReadingOptions();
 
   @Mixin final KeptColumns kept = new KeptColumns();
+  @Mixin final ChangedSourceOption source = new ChangedSourceOption();
 
   @Option(
       names = "--missing",
@@ -45,6 +46,7 @@ final class EncodeCommand extends CodingCommand {
   @Override
   void checkUsage() {
     super.checkUsage();
+    source.checkUsage(output);
 
     also.checkVersion(name, version);
     output.require();
@@ -54,6 +56,7 @@ final class EncodeCommand extends CodingCommand {
   void run(Permacode permacode) throws IOException, InterruptedException {
     if (output.isTable()) {
       onTables(permacode)
+          .assumeSame(source.assumeSame)
           .allowsMisses(missing == Missing.NULL)
           .code(
               "encode",

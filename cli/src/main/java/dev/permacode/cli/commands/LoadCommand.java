@@ -71,6 +71,7 @@ final class LoadCommand extends CodingCommand {
   int expectedWorkers;
 
   @Mixin final KeptColumns kept = new KeptColumns();
+  @Mixin final ChangedSourceOption source = new ChangedSourceOption();
 
   @Mixin final ReadingOptions values = new ReadingOptions();
 
@@ -105,6 +106,7 @@ final class LoadCommand extends CodingCommand {
   @Override
   void checkUsage() {
     super.checkUsage();
+    source.checkUsage(output);
 
     UsageException.check(
         ownFiles ? onWorkers.isGiven && expectedWorkers > 0 : expectedWorkers == 0,
@@ -185,6 +187,7 @@ final class LoadCommand extends CodingCommand {
     // A follower settles its own loads, by its next round.
     LoadTask.Committer committer = tables.follow ? (_, _, commit) -> commit.get() : this::commit;
     onTables(permacode)
+        .assumeSame(source.assumeSame)
         .dryRun(dryRun)
         .code(
             "load",

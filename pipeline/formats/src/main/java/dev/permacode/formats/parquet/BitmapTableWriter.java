@@ -53,15 +53,17 @@ public record BitmapTableWriter(
   public void write(List<List<Row>> files, int file, Destination to) throws IOException {
     List<Row> rows = files.get(file);
     TableWriter table = new TableWriter(to.out(), to.fieldIds());
-    List<TableFields.Kind> kinds =
+    // An Iceberg table has its own names for the columns, such as geo_country for geo.country.
+    List<TableFields.NewField> fields =
         IntStream.range(0, groupColumns.size())
             .mapToObj(
-                i -> to.fields().isEmpty() ? TableFields.Kind.TEXT : to.fields().get(i).kind())
+                i ->
+                    to.fields().isEmpty()
+                        ? new TableFields.NewField(groupColumns.get(i), 0, TableFields.Kind.TEXT)
+                        : to.fields().get(i))
             .toList();
     List<TableWriter.Column> names =
-        IntStream.range(0, kinds.size())
-            .mapToObj(i -> table.addColumn(groupColumns.get(i), kinds.get(i)))
-            .toList();
+        fields.stream().map(field -> table.addColumn(field.name(), field.kind())).toList();
     TableWriter.Column bitmaps = table.addColumn(COLUMN, TableFields.Kind.BINARY);
     for (int from = 0, end; from < rows.size(); from = end) {
       end = endOfRowGroup(rows, from);
@@ -71,7 +73,7 @@ public record BitmapTableWriter(
         writeNames(
             names.get(i),
             some.stream().<byte @Nullable []>map(row -> row.names.apply(position)).toList(),
-            kinds.get(i));
+            fields.get(i).kind());
       }
       writeBitmaps(bitmaps, some.stream().map(row -> row.bitmap.get()).toList());
       table.endRowGroup(some.size(), null);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
@@ -25,6 +24,7 @@ record FieldsInFile(Footer footer, TableFields fields, boolean hasIds) {
         footer,
         fields,
         footer.metadata().schema.stream().skip(1).anyMatch(SchemaElement::isSetField_id));
+    var _ = TableFileIds.giveBack(footer);
   }
 
   TableFields.Stored named(String name) {
@@ -38,30 +38,27 @@ record FieldsInFile(Footer footer, TableFields fields, boolean hasIds) {
   }
 
   private Optional<Footer.Column> find(TableFields.Stored field) {
-    if (!hasIds && field.names().isEmpty()) {
+    if (!hasIds && field.names().own().isEmpty()) {
       throw new BadData(
           "it has no field ids, and its table has no name mapping to tell which column is which. Compact it, or set schema.name-mapping.default.");
     }
-    return find(
-        "",
-        column ->
-            hasIds
-                ? column.element().isSetField_id() && column.element().field_id == field.id()
-                : field.names().contains(column.name()));
+    List<Footer.Column> all = all();
+    if (hasIds) {
+      return all.stream()
+          .filter(it -> it.element().isSetField_id() && it.element().field_id == field.id())
+          .findFirst();
+    }
+    Optional<String> doubt =
+        field.names().doubtAbout(all.stream().map(Footer.Column::name).toList());
+    if (doubt.isPresent()) {
+      throw new BadData(doubt.get());
+    }
+    return all.stream().filter(it -> field.names().own().contains(it.name())).findFirst();
   }
 
-  /** Searches one struct's fields, and those of the structs among them. */
-  private Optional<Footer.Column> find(String prefix, Predicate<Footer.Column> isWanted) {
-    List<Footer.Column> columns = footer.columnsTowards(prefix);
-    return columns.stream()
-        .filter(isWanted)
-        .findFirst()
-        .or(
-            () ->
-                columns.stream()
-                    .filter(it -> it.element().num_children > 0 && it.name().startsWith(prefix))
-                    .flatMap(struct -> find(struct.name() + ".", isWanted).stream())
-                    .findFirst());
+  /** The columns, and the fields of their structs. */
+  List<Footer.Column> all() {
+    return footer.columnsAndFields();
   }
 
   /**
@@ -111,7 +108,8 @@ record FieldsInFile(Footer footer, TableFields fields, boolean hasIds) {
     for (Footer.Column column : footer.columns()) {
       if (column.element().field_id >= FIRST_RESERVED_ID && column.element().num_children <= 0) {
         unwanted.add(
-            new TableFields.Stored(column.element().field_id, List.of(), false, false, null));
+            new TableFields.Stored(
+                column.element().field_id, TableFields.Names.UNMAPPED, false, false, null));
       }
     }
     for (TableFields.Stored field : unwanted) {

@@ -17,6 +17,7 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file's metadata, checked to agree with itself.
@@ -44,8 +45,13 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
       long start = selectMetadata(file, source.sizeBytes());
       Footer footer = check(Thrift.read(new FileMetaData(), file, "its footer"), start);
       Joins.check(footer.metadata, file, start);
+      Long rows = source.fields() == null ? null : source.fields().rows();
       if (source.fields() == null) {
         checkNotOfATable(footer.metadata);
+      } else if (rows != null && rows != footer.metadata.num_rows) {
+        throw new BadData(
+            "it has %d rows, and its table's metadata says %d. Put back the file that the table lists."
+                .formatted(footer.metadata.num_rows, rows));
       }
       return footer;
     } catch (BadData e) {
@@ -63,7 +69,12 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
     return walk(Objects.requireNonNull(metadata.schema), name);
   }
 
-  private static List<Column> walk(List<SchemaElement> schema, String wanted) {
+  /** The columns, and the fields of all structs that are not repeated. */
+  List<Column> columnsAndFields() {
+    return walk(Objects.requireNonNull(metadata.schema), null);
+  }
+
+  private static List<Column> walk(List<SchemaElement> schema, @Nullable String wanted) {
     record Parent(String prefix, int optionalLevels) {}
     Parent elsewhere = new Parent("", -1);
     // One entry for each element that is still to come.
@@ -84,7 +95,8 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
         String name = parent.prefix + element.name;
         columns.add(new Column(name, element, leaves, levels));
         if (element.repetition_type != FieldRepetitionType.REPEATED
-            && wanted.regionMatches(true, 0, name + ".", 0, name.length() + 1)) {
+            && (wanted == null
+                || wanted.regionMatches(true, 0, name + ".", 0, name.length() + 1))) {
           own = new Parent(name + ".", levels);
         }
       }

@@ -21,10 +21,17 @@ public record ParquetSummary(long rows, List<Long> splitOffsets, List<Added> add
   /**
    * One of the columns that were written here, and not copied.
    *
+   * @param fieldId 0 if it has none
    * @param isText false for a column of values if one of them is not UTF-8
    * @param range from the least to the greatest code. It counts nothing in any other column.
    */
-  public record Added(long bytes, long nulls, boolean isText, LongSummaryStatistics range) {}
+  public record Added(
+      String name,
+      int fieldId,
+      long bytes,
+      long nulls,
+      boolean isText,
+      LongSummaryStatistics range) {}
 
   public static ParquetSummary of(Source file, int addedColumns) {
     Footer footer = Footer.read(file);
@@ -53,6 +60,12 @@ public record ParquetSummary(long rows, List<Long> splitOffsets, List<Added> add
         range.accept(Bytes.getLong(statistics.getMax_value(), 0));
       }
     }
-    return new Added(bytes, nulls, column.element().converted_type == ConvertedType.UTF8, range);
+    return new Added(
+        column.name(),
+        column.element().field_id,
+        bytes,
+        nulls,
+        column.element().converted_type == ConvertedType.UTF8,
+        range);
   }
 }

@@ -1,20 +1,19 @@
 package dev.permacode.iceberg.catalog;
 
-import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.io.LocationFileIO;
+import dev.permacode.pipeline.dataset.Job;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -24,7 +23,6 @@ import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.Metrics;
-import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
@@ -32,9 +30,12 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +46,17 @@ public final class PinnedTable {
   private final TableName name;
   private final TableOperations operations;
   private final TableMetadata metadata;
+  private final @Nullable NameMapping nameMapping;
+  private final String mappingDigest;
 
   private PinnedTable(TableName name, TableOperations operations, TableMetadata metadata) {
     this.name = name;
     this.operations = operations;
     this.metadata = metadata;
+    String json = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    nameMapping = json == null ? null : NameMappingParser.fromJson(json);
+    mappingDigest =
+        json == null ? "" : Job.digest(List.of(json, Integer.toString(metadata.lastColumnId())));
   }
 
   static PinnedTable of(TableName name, TableOperations operations) {
@@ -102,11 +109,12 @@ public final class PinnedTable {
     if (head == null) {
       return files;
     }
+    checkListed(head);
     // A scan of a snapshot by its id would bind partitions to that snapshot's older schema.
     TableMetadata.Builder atHead =
         TableMetadata.buildFrom(metadata)
             .setBranchSnapshot(head.snapshotId(), SnapshotRef.MAIN_BRANCH);
-    List<NestedField> dropped = droppedPartitionColumns();
+    List<NestedField> dropped = new DroppedColumns(this, head).all();
     if (!dropped.isEmpty()) {
       List<NestedField> columns = new ArrayList<>(metadata.schema().columns());
       columns.addAll(dropped);
@@ -121,28 +129,22 @@ public final class PinnedTable {
     return files;
   }
 
+  /** Refuses a snapshot that lists fewer files than its summary counts. */
+  public void checkListed(Snapshot snapshot) {
+    new ListedFiles(this).check(snapshot);
+  }
+
+  /** What tells the columns of files that have no field ids. */
+  public Optional<NameMapping> nameMapping() {
+    return Optional.ofNullable(nameMapping);
+  }
+
   /**
-   * The dropped columns that older files are partitioned by, each with its last type. Without a
-   * type, Iceberg reads a partition's value as it was written. A data file from before the column
-   * was promoted would then not match a delete file from after.
+   * Changes whenever the table may gain a column that its imported files already have. It is empty
+   * if the table has no name mapping.
    */
-  private List<NestedField> droppedPartitionColumns() {
-    List<Schema> newestFirst =
-        metadata.schemas().stream()
-            .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
-            .toList();
-    return metadata.specs().stream()
-        .flatMap(spec -> spec.fields().stream())
-        .map(PartitionField::sourceId)
-        .distinct()
-        .filter(id -> metadata.schema().findField(id) == null)
-        .flatMap(
-            id ->
-                newestFirst.stream()
-                    .flatMap(schema -> Stream.ofNullable(schema.findType(id)))
-                    .limit(1)
-                    .map(type -> NestedField.optional(id, TableFields.nameById(id), type)))
-        .toList();
+  public String mappingDigest() {
+    return mappingDigest;
   }
 
   /**
@@ -184,6 +186,7 @@ public final class PinnedTable {
    * @param from this table's metadata, or some that was built from it
    */
   public TableMetadata draft(TableMetadata from, Consumer<Table> changes) {
+    Optional.ofNullable(from.currentSnapshot()).ifPresent(this::checkListed);
     DraftOperations draft = new DraftOperations(operations, from);
     changes.accept(new BaseTable(draft, name.toString()));
     return draft.current();

@@ -18,6 +18,7 @@ import dev.permacode.iceberg.mirror.TargetShape;
 import dev.permacode.iceberg.mirror.UnitKeys;
 import dev.permacode.iceberg.mirror.UnitOrder;
 import dev.permacode.iceberg.mirror.View;
+import dev.permacode.iceberg.rows.LostFieldIds;
 import dev.permacode.iceberg.rows.TableColumn;
 import dev.permacode.iceberg.rows.TableInputs;
 import dev.permacode.iceberg.rows.TableRead;
@@ -115,6 +116,11 @@ public final class BitmapView implements View<BitmapView.Commit> {
   public static Outcome run(TableRun run, Request request) {
     List<BitmapTask.Result> results = Collections.synchronizedList(new ArrayList<>());
     Optional<Since.Span> span = new BitmapView(run, request, Optional.empty(), results).spanOfRun();
+    if (request.by.stream().anyMatch(name -> name.contains("."))) {
+      var _ =
+          TableRun.unchecked(
+              () -> LostFieldIds.mend(run.catalogs().of(run.target()), run.target()));
+    }
     TableRun.Report report = run.mirror(() -> new BitmapView(run, request, span, results));
     return new Outcome(
         report,

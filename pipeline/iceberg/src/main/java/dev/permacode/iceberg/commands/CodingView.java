@@ -10,6 +10,7 @@ import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.mirror.Bound;
 import dev.permacode.iceberg.mirror.FileForFileView;
+import dev.permacode.iceberg.mirror.MirroredTable;
 import dev.permacode.iceberg.mirror.TableRefusal;
 import dev.permacode.iceberg.mirror.UnitOrder;
 import dev.permacode.iceberg.rows.TableColumn;
@@ -138,6 +139,11 @@ final class CodingView extends FileForFileView {
   }
 
   @Override
+  protected String keySuffixOf(FileScanTask file) {
+    return read.keySuffixOf(file);
+  }
+
+  @Override
   public Bound bound() {
     return bound;
   }
@@ -165,7 +171,7 @@ final class CodingView extends FileForFileView {
   @Override
   protected List<SourceFile> unitsOf(List<FileScanTask> files, Bound within) {
     List<SourceFile> units = super.unitsOf(files, within);
-    if (decodes()) {
+    if (decodes() || !new MirroredTable(source).recipe().isEmpty()) {
       CodedSource.check(
           source, units.stream().map(SourceFile::task).toList(), job.run.assumeSame());
     }

@@ -14,6 +14,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestListFile;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -24,6 +28,9 @@ import org.apache.iceberg.io.SupportsStorageCredentials;
 /**
  * One table's files, on local disks or in S3. Each load of a table makes a new one, with the keys
  * that its catalog has just vended.
+ *
+ * <p>A file that is opened by its entry in the metadata is refused unless it agrees with that
+ * entry. The library opens manifests so, whether it scans them or copies them for a commit.
  *
  * <p>{@link #newOutputFile} holds a file in memory until it is closed, which suits metadata. Data
  * files are read and written through {@link #locate}.
@@ -88,6 +95,42 @@ public final class LocationFileIO implements FileIO, SupportsStorageCredentials 
   @Override
   public InputFile newInputFile(String path) {
     return new LocationInputFile(path, locate(path));
+  }
+
+  /** Opening it fails unless it has that length. */
+  @Override
+  public InputFile newInputFile(String path, long length) {
+    return new LocationInputFile(path, locate(path), length);
+  }
+
+  @Override
+  public InputFile newInputFile(ManifestListFile list) {
+    InputFile file = FileIO.super.newInputFile(list);
+    var _ = AvroBlocks.rowsIn(file);
+    return file;
+  }
+
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    InputFile file = FileIO.super.newInputFile(manifest);
+    long entries = AvroBlocks.rowsIn(file);
+    Integer added = manifest.addedFilesCount();
+    Integer existing = manifest.existingFilesCount();
+    Integer deleted = manifest.deletedFilesCount();
+    if (added != null && existing != null && deleted != null) {
+      Damage.checkRows(manifest.path(), entries, (long) added + existing + deleted);
+    }
+    return file;
+  }
+
+  /** The other formats have a footer, and their readers miss no row without failing. */
+  @Override
+  public InputFile newInputFile(DeleteFile deletes) {
+    InputFile file = FileIO.super.newInputFile(deletes);
+    if (deletes.format() == FileFormat.AVRO) {
+      Damage.checkRows(deletes.location(), AvroBlocks.rowsIn(file), deletes.recordCount());
+    }
+    return file;
   }
 
   @Override

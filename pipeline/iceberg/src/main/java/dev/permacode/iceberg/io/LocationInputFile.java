@@ -7,13 +7,20 @@ import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.SeekableInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file for Iceberg to read.
  *
  * @param location as the table's metadata spells it
+ * @param listedBytes null if the metadata doesn't say
  */
-record LocationInputFile(String location, Location file) implements InputFile {
+record LocationInputFile(String location, Location file, @Nullable Long listedBytes)
+    implements InputFile {
+  LocationInputFile(String location, Location file) {
+    this(location, file, null);
+  }
+
   @Override
   public boolean exists() {
     try {
@@ -25,6 +32,9 @@ record LocationInputFile(String location, Location file) implements InputFile {
 
   @Override
   public long getLength() {
+    if (listedBytes != null) {
+      return listedBytes;
+    }
     try (SeekableByteChannel channel = file.open()) {
       return channel.size();
     } catch (IOException e) {
@@ -35,7 +45,13 @@ record LocationInputFile(String location, Location file) implements InputFile {
   @Override
   public SeekableInputStream newStream() {
     try {
-      return new ChannelStream(file.open());
+      SeekableByteChannel channel = file.open();
+      long bytes = channel.size();
+      if (listedBytes != null && bytes != listedBytes) {
+        channel.close();
+        Damage.checkBytes(location, bytes, listedBytes);
+      }
+      return new ChannelStream(channel);
     } catch (IOException e) {
       throw LocationFileIO.unchecked(e);
     }

@@ -61,6 +61,7 @@ final class AddedFiles {
   }
 
   private static Optional<List<DataFile>> between(PinnedTable table, Snapshot then, Snapshot now) {
+    table.checkListed(now);
     FileIO io = table.io();
     if (!pathsOf(then.deleteManifests(io)).equals(pathsOf(now.deleteManifests(io)))) {
       return Optional.empty();

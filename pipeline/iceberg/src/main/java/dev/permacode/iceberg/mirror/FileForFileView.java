@@ -105,6 +105,11 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
     return "";
   }
 
+  /** Names whatever else this one file is made from. */
+  protected String keySuffixOf(FileScanTask file) {
+    return "";
+  }
+
   /** The field id that the target gives to the added column at this position. */
   protected final int idOfAdded(int position) {
     return (source.metadata().lastColumnId() / ID_BLOCK + 1) * ID_BLOCK + 1 + position;
@@ -228,9 +233,9 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
                 new SourceFile(
                     task,
                     specs.computeIfAbsent(task.spec().specId(), _ -> narrowed(task.spec(), schema)),
-                    isUnnumbered.test(task)
-                        ? suffix + "@" + addedBy.get(task.file().location())
-                        : suffix))
+                    suffix
+                        + (isUnnumbered.test(task) ? "@" + addedBy.get(task.file().location()) : "")
+                        + keySuffixOf(task)))
         .toList();
   }
 }

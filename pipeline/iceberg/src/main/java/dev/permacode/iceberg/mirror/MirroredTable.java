@@ -25,7 +25,7 @@ import org.apache.iceberg.util.SnapshotUtil;
 
 /** What {@link Mirror} keeps in a target's properties and snapshots, and how it is read back. */
 public record MirroredTable(PinnedTable table) {
-  static final String STAGING = "permacode_staging";
+  public static final String STAGING = "permacode_staging";
 
   /** A property, which is set when the table is created. */
   static final String RECIPE = "permacode.recipe";
@@ -134,14 +134,16 @@ public record MirroredTable(PinnedTable table) {
     return lastOnMain(MirroredTable::isOwn);
   }
 
-  /**
-   * A rollback to the middle of a run counts. It misses a change whose snapshot has expired, which
-   * the step then undoes without asking.
-   */
+  /** Whether our last snapshot is known to be from a release that checks the files it writes. */
+  public boolean hasPassedTheChecks() {
+    return lastOwnSnapshot().map(Snapshot::summary).filter(SourceSnapshot::isChecked).isPresent();
+  }
+
+  /** A rollback to the middle of a run counts. */
   public boolean wasChangedByOthers() {
     return lastOnMain(each -> isOwn(each) || !DataOperations.REPLACE.equals(each.operation()))
-        .filter(change -> !isPublished(change))
-        .isPresent();
+        .map(change -> !isPublished(change))
+        .orElseGet(() -> ExpiredCommits.mayHaveChangedRows(table));
   }
 
   /** Tells which files of {@code main} may have rows that others added since our last snapshot. */
@@ -273,6 +275,7 @@ public record MirroredTable(PinnedTable table) {
     Map<String, String> lasting = new HashMap<>(Map.of(MARK, step.mark.toString()));
     mark().filter(step.mark::hasLost).ifPresent(lost -> lasting.put(LOST_MARK, lost.toString()));
     SourceSnapshot.in(summary).ifPresent(source -> lasting.putAll(source.asEntries()));
+    lasting.putAll(ExpiredCommits.propertiesOf(drafted.snapshot(drafted.ref(branch).snapshotId())));
     return TableMetadata.buildFrom(drafted)
         .setProperties(lasting)
         .setBranchSnapshot(drafted.ref(branch).snapshotId(), MAIN_BRANCH)

@@ -27,6 +27,12 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
   private static final String READ = "permacode.read-snapshot";
 
   /**
+   * Ends {@link #READ}. Release 0.7.0 may have missed files of a damaged manifest, so what it read
+   * is never taken for a start, and the next run compares all files.
+   */
+  private static final String CHECKED = " checked";
+
+  /**
    * For the snapshot of a target that is made from this table.
    *
    * @param keySuffix that of its units, which can change without a new snapshot
@@ -43,7 +49,7 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
     MirroredTable ours = new MirroredTable(source);
     SourceSnapshot first = ours.source().filter(_ -> !ours.wasChangedByOthers()).orElse(own);
     Map<String, String> summary = new HashMap<>(first.asEntries());
-    summary.put(READ, read(own.snapshot, keySuffix));
+    summary.put(READ, read(own.snapshot, source, keySuffix));
     return summary;
   }
 
@@ -54,13 +60,17 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
   public static Optional<List<FileScanTask>> filesAddedSince(
       Map<String, String> summary, PinnedTable source, String keySuffix) {
     String id = summary.getOrDefault(READ, "none").split(" ", 2)[0];
-    return id.matches("-?\\d+") && read(id, keySuffix).equals(summary.get(READ))
+    return id.matches("-?\\d+") && read(id, source, keySuffix).equals(summary.get(READ))
         ? AddedFiles.since(source, Long.parseLong(id))
         : Optional.empty();
   }
 
-  private static String read(String snapshot, String keySuffix) {
-    return (snapshot + " " + keySuffix).strip();
+  private static String read(String snapshot, PinnedTable source, String keySuffix) {
+    return (snapshot + " " + keySuffix + source.mappingDigest()).strip() + CHECKED;
+  }
+
+  static boolean isChecked(Map<String, String> summary) {
+    return summary.getOrDefault(READ, "").endsWith(CHECKED);
   }
 
   Map<String, String> asEntries() {

@@ -2,6 +2,7 @@ package dev.permacode.iceberg.rows;
 
 import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.catalog.PinnedTable;
+import dev.permacode.iceberg.io.Damage;
 import dev.permacode.pipeline.support.NamelessFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsConfig;
@@ -30,7 +32,6 @@ import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Type;
@@ -61,7 +62,9 @@ final class LiveRows {
   /** Returns the statistics that the table would keep of the new file. */
   static Metrics write(PinnedTable table, FileScanTask file, SharedDeletes shared, NamelessFile to)
       throws IOException, InterruptedException {
+    ImportedNames.check(table, file.file());
     Schema schema = table.metadata().schema();
+    LongAdder stored = new LongAdder();
     FileAppender<Record> out =
         Parquet.write(new ScratchFile(to))
             .schema(schema)
@@ -71,7 +74,7 @@ final class LiveRows {
             .createWriterFunc(GenericParquetWriter::create)
             .build();
     try (out;
-        CloseableIterable<Record> rows = read(table, file, shared)) {
+        CloseableIterable<Record> rows = read(table, file, shared, stored)) {
       for (Record row : rows) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
@@ -79,15 +82,20 @@ final class LiveRows {
         out.add(row);
       }
     }
+    Damage.checkRows(file.file().location(), stored.sum(), file.file().recordCount());
     if (out.metrics().recordCount() == 0) {
       writeEmpty(schema, to.out());
     }
     return out.metrics();
   }
 
-  /** The rows may have further fields at their ends, which only the deletes need. */
+  /**
+   * The rows may have further fields at their ends, which only the deletes need.
+   *
+   * @param stored counts the rows that are read, whether they are live or not
+   */
   private static CloseableIterable<Record> read(
-      PinnedTable table, FileScanTask file, SharedDeletes shared) {
+      PinnedTable table, FileScanTask file, SharedDeletes shared, LongAdder stored) {
     TableMetadata metadata = table.metadata();
     // An equality delete may go by a column that has since been dropped.
     Map<Integer, NestedField> everHad = new HashMap<>();
@@ -110,19 +118,22 @@ final class LiveRows {
         new GenericDeleteFilter(table.io(), file, new Schema(fields), metadata.schema()) {
           @Override
           protected DeleteLoader newDeleteLoader() {
-            return shared.loader(this::loadInputFile);
+            return shared.loader(table.io()::newInputFile);
           }
         };
     ReadBuilder<Record, ?> reader =
         FormatModelRegistry.readBuilder(
             file.file().format(), Record.class, table.io().newInputFile(file.file()));
     // IcebergGenerics leaves this out, and so reads files without ids by position.
-    String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    if (mapping != null) {
-      reader.withNameMapping(NameMappingParser.fromJson(mapping));
-    }
+    table.nameMapping().ifPresent(reader::withNameMapping);
     reader.idToConstant(PartitionUtil.constantsMap(file, LiveRows::cellOf));
-    return deletes.filter(reader.project(deletes.requiredSchema()).build());
+    return deletes.filter(
+        CloseableIterable.transform(
+            reader.project(deletes.requiredSchema()).build(),
+            row -> {
+              stored.increment();
+              return row;
+            }));
   }
 
   /** Iceberg's converter leaves fixed bytes in a buffer, but its rows hold them in an array. */

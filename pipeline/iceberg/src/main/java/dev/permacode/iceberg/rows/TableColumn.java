@@ -12,18 +12,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.NameMapping;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
@@ -129,7 +123,11 @@ public record TableColumn(PinnedTable table, String name, NestedField field) {
 
   private TableFields.Stored stored(boolean isConstant, byte @Nullable [] otherwise) {
     return new TableFields.Stored(
-        id(), mappedNames(), field.type().typeId() == Type.TypeID.UUID, isConstant, otherwise);
+        id(),
+        MappedNames.of(table, id()),
+        field.type().typeId() == Type.TypeID.UUID,
+        isConstant,
+        otherwise);
   }
 
   /** The text must be the one that reading the value from a Parquet file gives. */
@@ -153,29 +151,7 @@ public record TableColumn(PinnedTable table, String name, NestedField field) {
    * may then have gained or lost it, so that is part of what the file's codes are made from.
    */
   String otherNames() {
-    List<String> names = mappedNames();
+    List<String> names = MappedNames.of(table, id()).own();
     return names.isEmpty() || names.equals(List.of(name)) ? "" : id() + "=" + new TreeSet<>(names);
-  }
-
-  /** Each way in which the table's name mapping lets a file spell it. */
-  private List<String> mappedNames() {
-    String json = table.metadata().properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    if (json == null) {
-      return List.of();
-    }
-    NameMapping mapping = NameMappingParser.fromJson(json);
-    List<String> names = List.of("");
-    for (NestedField step : Stream.concat(parents().stream(), Stream.of(field)).toList()) {
-      MappedField mapped = mapping.find(step.fieldId());
-      Set<String> own = mapped == null ? Set.of() : mapped.names();
-      names =
-          names.stream()
-              .flatMap(
-                  outer -> own.stream().map(inner -> outer.isEmpty() ? inner : outer + "." + inner))
-              .toList();
-    }
-    // No file has a column that the mapping lacks, and an empty list would say that there is no
-    // mapping.
-    return names.isEmpty() ? List.of(TableFields.nameById(id())) : names;
   }
 }

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Source;
+import dev.permacode.iceberg.io.Damage;
 import dev.permacode.pipeline.dataset.DatasetSource;
 import dev.permacode.pipeline.dataset.FileRecord;
 import dev.permacode.pipeline.dataset.InputFile;
@@ -127,9 +128,13 @@ public final class TableInputs implements DatasetSource, Closeable {
       toRead = new LocalFile(copy.path());
       label = "the live rows of " + label;
     }
+    Source source = new Source(toRead, label, null, entry.read.fieldsOf(entry.task));
+    if (entry.isPlain()) {
+      Damage.checkBytes(path, source.sizeBytes(), entry.task.file().fileSizeInBytes());
+    }
     return new InputFile(
         position + ENDING,
-        new Source(toRead, label, null, entry.read.fieldsOf(entry.task)),
+        source,
         original,
         new FileRecord.Stated(entry.read.codes(), null, null, ""));
   }

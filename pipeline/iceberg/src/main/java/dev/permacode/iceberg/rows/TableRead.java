@@ -73,11 +73,13 @@ public record TableRead(
                 name,
                 new TableFields.Stored(
                     0,
-                    List.of(),
+                    TableFields.Names.UNMAPPED,
                     false,
                     true,
                     value.apply(file).map(it -> it.getBytes(UTF_8)).orElse(null))));
-    return new TableFields(table.name().toString(), read, added, removed);
+    long rows = file.file().recordCount();
+    return new TableFields(
+        table.name().toString(), read, added, removed, isPlain && rows >= 0 ? rows : null);
   }
 
   /** What the columns' values depend on besides the files themselves. It ends each unit's key. */
@@ -86,5 +88,20 @@ public record TableRead(
         .map(TableColumn::otherNames)
         .sorted()
         .collect(Collectors.joining());
+  }
+
+  /**
+   * What else goes into the key of a file that is written again with all of its columns. A copy of
+   * live rows has only those that the table then had. The fixed words set apart the files that
+   * release 0.7.0 may have misread: those that go by names, and Avro's, which may have been cut.
+   */
+  public String keySuffixOf(FileScanTask file) {
+    boolean hasAvro =
+        file.file().format() == FileFormat.AVRO
+            || file.deletes().stream().anyMatch(it -> it.format() == FileFormat.AVRO);
+    if (table.nameMapping().isEmpty()) {
+      return hasAvro ? " whole" : "";
+    }
+    return isPlain(file) ? " mapped" : " " + table.mappingDigest();
   }
 }

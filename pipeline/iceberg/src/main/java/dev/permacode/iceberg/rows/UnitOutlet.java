@@ -82,23 +82,34 @@ public final class UnitOutlet implements Outlet {
   public WrittenFile move(WrittenFile file, String path) throws IOException {
     Location from = target.locate(file.path());
     Location to = target.locate(path);
-    Location draft = from;
-    if (!to.publishesByRenaming()) {
-      draft = draftBeside(to);
-      to.draft(
-          draft,
+    if (to.publishesByRenaming()) {
+      put(from, to, Audience.EVERYONE);
+    } else {
+      store(
+          to,
           Audience.EVERYONE,
-          true,
           out -> {
             try (InputStream in = Channels.newInputStream(from.open())) {
               in.transferTo(out);
             }
           });
     }
-    put(draft, to, Audience.EVERYONE);
     from.delete();
     flush();
     return new WrittenFile(file.name(), path, file.bytes(), file.summary());
+  }
+
+  /** Writes a data file that appears whole, and outlasts a power failure. */
+  static void store(Location file, Audience audience, Location.Contents contents)
+      throws IOException {
+    List<Location> folders = LocationFileIO.foldersThatGain(file);
+    Objects.requireNonNull(file.parent()).makeLikeParent(audience);
+    Location draft = draftBeside(file);
+    file.draft(draft, audience, true, contents);
+    file.publish(draft);
+    for (Location folder : folders) {
+      folder.flush();
+    }
   }
 
   private static Location draftBeside(Location file) {
@@ -236,11 +247,7 @@ public final class UnitOutlet implements Outlet {
       put(draft.place(), location, draft.audience());
       drafts.remove(finished.name());
       Source stored =
-          new Source(
-              location,
-              path,
-              null,
-              new TableFields(target.name().toString(), Map.of(), List.of(), List.of()));
+          new Source(location, path, null, TableFields.unread(target.name().toString()));
       if (stored.sizeBytes() != finished.bytes()) {
         throw stored.changed();
       }

@@ -55,7 +55,12 @@ public record WrittenFile(String name, String path, long bytes, ParquetSummary s
     for (int i = 0; i < added.size(); i++) {
       TableFields.NewField field = added.get(i);
       ParquetSummary.Added column = summary.added().get(i);
-      if (field.kind() == TableFields.Kind.TEXT && !column.isText()) {
+      // In a file with no ids, the name mapping finds a new column by this name.
+      if (column.fieldId() != field.id()
+          && !(column.fieldId() == 0 && column.name().equals(TableFields.nameById(field.id())))) {
+        throw new IllegalStateException(
+            "Readers would not find the column %s in %s.".formatted(field.name(), path));
+      } else if (field.kind() == TableFields.Kind.TEXT && !column.isText()) {
         throw PermacodeException.invalid(
             "The column %s would have a value that is not UTF-8, which a table's strings must be. Write such values to a folder."
                 .formatted(Columns.show(field.name())));

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -161,6 +163,17 @@ final class TestLake implements AutoCloseable {
       }
     }
     table.newRowDelta().addDeletes(writer.toDeleteFile()).commit();
+  }
+
+  /** Commits to a target under the summary that release 0.7.0 would have given its last run. */
+  void commitAsAnEarlierRelease(String name, Consumer<OverwriteFiles> files) {
+    Table table = table(name);
+    OverwriteFiles change = table.newOverwrite();
+    files.accept(change);
+    table.currentSnapshot().summary().entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith("permacode."))
+        .forEach(entry -> change.set(entry.getKey(), entry.getValue().replace(" checked", "")));
+    change.commit();
   }
 
   static List<FileScanTask> filesOf(Table table) throws IOException {

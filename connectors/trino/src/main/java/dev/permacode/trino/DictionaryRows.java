@@ -91,22 +91,21 @@ final class DictionaryRows {
         .toList();
   }
 
-  private List<Entry> entriesOf(List<byte[]> texts, DictionaryColumn key) {
+  private List<Entry> entriesOf(List<byte[]> keys, DictionaryColumn column) {
+    List<byte[]> texts = keys.stream().filter(it -> it.length <= Strings.MAX_VALUE_BYTES).toList();
     Strings cells = new Strings();
     texts.forEach(text -> cells.add(text, 0, text.length));
-    boolean isBySpelling = key.equals(DictionaryColumn.SPELLING);
+    boolean isBySpelling = column.equals(DictionaryColumn.SPELLING);
     // A scan has every value as it is held, even one that the rule now reads as null or invalid.
     Codes codes = (isBySpelling ? snapshot : snapshot.under(Rule.DEFAULT)).find(cells);
-    int[] rows = IntStream.range(0, texts.size()).filter(codes::has).toArray();
-    if (isBySpelling) {
-      List<Entry> found = entriesOf(IntStream.of(rows).mapToLong(codes::get).toArray());
-      return IntStream.range(0, rows.length)
-          .mapToObj(i -> new Entry(found.get(i).code, found.get(i).value, texts.get(rows[i])))
-          .toList();
+    if (!isBySpelling) {
+      refuseOtherSpellings(cells, codes);
     }
-    refuseOtherSpellings(cells, codes);
-    return IntStream.of(rows)
-        .mapToObj(row -> new Entry(codes.get(row), texts.get(row), null))
+    int[] rows = IntStream.range(0, texts.size()).filter(codes::has).toArray();
+    // An erased value still finds its code, so only a decode gives the row that a scan would.
+    List<Entry> found = entriesOf(IntStream.of(rows).mapToLong(codes::get).toArray());
+    return IntStream.range(0, rows.length)
+        .mapToObj(i -> new Entry(found.get(i).code, found.get(i).value, texts.get(rows[i])))
         .toList();
   }
 

@@ -3,12 +3,14 @@ package dev.permacode.trino;
 import dev.permacode.sql.RunningSet;
 import io.trino.spi.function.GroupedAccumulatorState;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Each group's set, and the memory that Trino holds against the query's limit for them. */
 final class GroupSets implements SetState, GroupedAccumulatorState {
   private @Nullable RunningSet[] sets = new RunningSet[1];
+  private final BitSet withNulls = new BitSet();
   private int group;
   private long bytes;
 
@@ -32,7 +34,7 @@ final class GroupSets implements SetState, GroupedAccumulatorState {
   @Override
   public void change(boolean intersects, Consumer<RunningSet> change) {
     RunningSet set = sets[group];
-    clear();
+    dropSet();
     set = set == null ? new RunningSet(intersects) : set;
     change.accept(set);
     sets[group] = set;
@@ -40,7 +42,22 @@ final class GroupSets implements SetState, GroupedAccumulatorState {
   }
 
   @Override
+  public boolean hasNull() {
+    return withNulls.get(group);
+  }
+
+  @Override
+  public void noteNull() {
+    withNulls.set(group);
+  }
+
+  @Override
   public void clear() {
+    withNulls.clear(group);
+    dropSet();
+  }
+
+  private void dropSet() {
     RunningSet set = sets[group];
     bytes -= set == null ? 0 : set.mostBytes();
     sets[group] = null;

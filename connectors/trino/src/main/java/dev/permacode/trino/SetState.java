@@ -24,7 +24,20 @@ public interface SetState extends AccumulatorState {
   /** A group's first change makes its set. */
   void change(boolean intersects, Consumer<RunningSet> change);
 
+  /** Whether the group has been given a null. Only an intersection notes them. */
+  boolean hasNull();
+
+  void noteNull();
+
   void clear();
+
+  static void write(byte @Nullable [] cell, BlockBuilder out) {
+    if (cell == null) {
+      out.appendNull();
+    } else {
+      VARBINARY.writeSlice(out, Slices.wrappedBuffer(cell));
+    }
+  }
 
   final class Factory implements AccumulatorStateFactory<SetState> {
     @Override
@@ -38,6 +51,7 @@ public interface SetState extends AccumulatorState {
     }
   }
 
+  /** A state that has only nulls travels as no bytes, which no bitmap does. */
   final class Serializer implements AccumulatorStateSerializer<SetState> {
     @Override
     public Type getSerializedType() {
@@ -47,18 +61,19 @@ public interface SetState extends AccumulatorState {
     @Override
     public void serialize(SetState state, BlockBuilder out) {
       RunningSet set = state.get();
-      byte[] bitmap = set == null ? null : set.toBitmap();
-      if (bitmap == null) {
-        out.appendNull();
-      } else {
-        VARBINARY.writeSlice(out, Slices.wrappedBuffer(bitmap));
-      }
+      byte[] ofNoSet = state.hasNull() ? new byte[0] : null;
+      write(set == null ? ofNoSet : set.toBitmap(), out);
     }
 
     @Override
     public void deserialize(Block block, int index, SetState state) {
       state.clear();
-      state.change(false, set -> set.addBitmap(VARBINARY.getSlice(block, index).getBytes()));
+      byte[] cell = VARBINARY.getSlice(block, index).getBytes();
+      if (cell.length == 0) {
+        state.noteNull();
+      } else {
+        state.change(false, set -> set.addBitmap(cell));
+      }
     }
   }
 }

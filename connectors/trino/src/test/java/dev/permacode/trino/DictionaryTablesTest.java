@@ -8,14 +8,13 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.RandomCounts;
 import dev.permacode.testkit.TestCluster;
 import io.trino.plugin.hive.HivePlugin;
 import io.trino.testing.MaterializedRow;
 import io.trino.testing.QueryRunner;
-import io.trino.testing.StandaloneQueryRunner;
-import io.trino.testing.TestingSession;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -54,10 +53,7 @@ final class DictionaryTablesTest {
 
   private final TestCluster cluster = TestCluster.of(1);
   private final Permacode client = Permacode.connect(cluster.address());
-  private final QueryRunner trino =
-      new StandaloneQueryRunner(
-          TestingSession.testSessionBuilder().setCatalog("permacode").setSchema("default").build(),
-          server -> server.addProperty("task.max-index-memory", "2MB"));
+  private final QueryRunner trino = InstalledPlugin.startTrino();
   private final Dictionary users = create("User_Id", "--as", "integer");
 
   DictionaryTablesTest() throws Exception {}
@@ -72,7 +68,6 @@ final class DictionaryTablesTest {
 
   @BeforeAll
   void start() throws Exception {
-    trino.installPlugin(new PermacodePlugin());
     trino.createCatalog(
         "permacode",
         "permacode",
@@ -170,6 +165,17 @@ final class DictionaryTablesTest {
   }
 
   @Test
+  void aKeyThatIsTooLongForAValueHasNoRow() {
+    for (String key : List.of("value", "spelling")) {
+      assertThat(
+              rows(
+                  "SELECT code FROM (VALUES '7', rpad('7', 65536, '0')) t(v) JOIN user_id ON v = "
+                      + key))
+          .containsExactly("[" + codeOf("7") + "]");
+    }
+  }
+
+  @Test
   void aVersionSeesNothingLater() throws Exception {
     String query = Page.read("docs/sql.md").section("Dictionaries in Trino").examples("sql").get(1);
 
@@ -222,6 +228,15 @@ final class DictionaryTablesTest {
     assertThat(rows("SELECT * FROM odd")).containsExactly("[ann, 2]", "[cy, 9]", "[null, 5]");
     assertThat(rows("SELECT code FROM odd WHERE value IS NULL OR value = 'cy'"))
         .containsExactly("[5]", "[9]");
+    for (String lookup :
+        List.of(
+            "odd WHERE value IN ('ann', 'bob')",
+            "odd WHERE bytes IN (to_utf8('ann'), to_utf8('bob'))",
+            "(VALUES 'ann', 'bob') t(v) JOIN odd ON value = v")) {
+      assertThat(rows("SELECT value, code FROM " + lookup)).as(lookup).containsExactly("[ann, 2]");
+    }
+    assertThat(rows("SELECT value, code FROM odd WHERE spelling = 'bob'"))
+        .containsExactly("[null, 5]");
     assertThat(rows("SELECT n, d.value FROM unnest(sequence(0, 12)) t(n) JOIN odd d ON d.code = n"))
         .containsExactly("[2, ann]", "[5, null]", "[9, cy]");
     assertThat(
@@ -271,6 +286,31 @@ final class DictionaryTablesTest {
       }
     }
     return "WITH tables(%s, bitmap) AS (VALUES %s) ".formatted(groups, String.join(", ", cells));
+  }
+
+  @Test
+  void cellsOfTwoHistoriesAreNotMerged(@TempDir Path folder) throws Exception {
+    Cli cli = cluster.cli(folder);
+    create("forked", "--as", "bytes");
+    Files.writeString(folder.resolve("rows.csv"), "day,user\n1,ann\n");
+    cli.run("backup", "forked", "--to", "backup").succeeded();
+    for (String history : List.of("lost", "resumed")) {
+      if (history.equals("resumed")) {
+        cli.run("drop", "forked", "--confirm", "forked").succeeded();
+        cli.run("restore", "forked", "--from", "backup").succeeded();
+        cli.run("resume", "forked", "--after", 1).succeeded();
+      }
+      cli.run("load", "forked", "rows.csv", "--column=user", "--out", history).succeeded();
+      cli.run("bitmap", history, "--column=user_code", "--by=day", "--table", "--out=t/" + history)
+          .succeeded();
+    }
+    String count =
+        asTables(folder.resolve("t/*"), "day")
+            + "SELECT permacode_count(permacode_union_agg(bitmap)) FROM tables";
+
+    KnownIssue.expectFailure(
+        "sql-merges-two-dictionaries",
+        () -> assertThatThrownBy(() -> rows(count)).hasMessageContaining("histories"));
   }
 
   private record Event(int day, int campaign, String user) {}

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.testkit.Page;
-import io.trino.spi.Plugin;
 import io.trino.testing.MaterializedRow;
 import io.trino.testing.QueryRunner;
-import io.trino.testing.StandaloneQueryRunner;
-import io.trino.testing.TestingSession;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -16,7 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.ServiceLoader;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Holds the functions against Trino's own and DuckDB's, in a whole server in this process. */
@@ -54,11 +51,7 @@ final class PluginTest {
 
   @Test
   void everyFunctionAgreesWithArrays() throws Exception {
-    try (QueryRunner trino =
-        new StandaloneQueryRunner(TestingSession.testSessionBuilder().build())) {
-      ServiceLoader.load(Plugin.class).stream()
-          .filter(found -> found.type() == PermacodePlugin.class)
-          .forEach(found -> trino.installPlugin(found.get()));
+    try (QueryRunner trino = InstalledPlugin.startTrino()) {
       String agreeing =
           """
           SELECT count(*) FROM campaigns
@@ -106,7 +99,41 @@ final class PluginTest {
       assertThatThrownBy(() -> trino.execute("SELECT permacode_count(X'0102')"))
           .hasMessageContaining("not a bitmap");
       checkTags(trino);
+      checkNullsInAnIntersection(trino);
     }
+  }
+
+  /** Beside a distinct count, Trino makes the bitmap of the day with no rows a null. */
+  private static void checkNullsInAnIntersection(QueryRunner trino) {
+    String days =
+        """
+        WITH events AS (SELECT 1 AS day, n % 7 AS site, n AS code FROM unnest(sequence(1, 1000)) t(n)),
+        days AS (
+          SELECT permacode_bitmap_agg(code) AS users, count(DISTINCT site) AS sites FROM events WHERE day = 1
+          UNION ALL SELECT permacode_bitmap_agg(code), count(DISTINCT site) FROM events WHERE day = 2)
+        """;
+    Function<String, Object> count =
+        query -> trino.execute(days + query).getMaterializedRows().getFirst().getField(0);
+    String ofBoth = "SELECT permacode_count(permacode_intersect_agg%s), max(sites) FROM days";
+
+    assertThatThrownBy(() -> count.apply(ofBoth.formatted("(users)")))
+        .hasMessageContaining("permacode_or(bitmap, NULL)")
+        .hasMessageContaining("FILTER (WHERE bitmap IS NOT NULL)");
+    assertThatThrownBy(
+            () -> count.apply("SELECT permacode_intersect_agg(users) OVER (), sites FROM days"))
+        .hasMessageContaining("both bitmaps and nulls");
+    assertThat(count.apply(ofBoth.formatted("(permacode_or(users, NULL))"))).isEqualTo(0L);
+    assertThat(count.apply(ofBoth.formatted("(users) FILTER (WHERE users IS NOT NULL)")))
+        .isEqualTo(1000L);
+    assertThat(
+            count.apply(
+                "SELECT permacode_intersect_agg(users), max(sites) FROM days WHERE sites = 0"))
+        .isNull();
+    // For this distinct count Trino itself feeds the aggregate nulls, in groups that it then drops.
+    assertThat(
+            count.apply(
+                "SELECT permacode_count(permacode_intersect_agg(users)), count(DISTINCT sites) FROM days WHERE sites > 0"))
+        .isEqualTo(1000L);
   }
 
   private static void checkTags(QueryRunner trino) {

@@ -261,6 +261,17 @@ public final class Snapshot {
             || lineage.isResumedAfter(mark.size()));
   }
 
+  /**
+   * For Permacode's own modules: the highest code before the first resume since that version which
+   * retired codes, or was of a restore. Higher ones may have been given in a history that is lost.
+   */
+  public OptionalLong highestCodeKeptSince(long version) {
+    return lineage.resumptions().stream()
+        .filter(it -> it.version() > version && (it.retired() > 0 || shardMap.spec.isRestored()))
+        .mapToLong(Lineage.Resumption::sizeBefore)
+        .findFirst();
+  }
+
   /** 1, unless a test asked otherwise. */
   public long firstCode() {
     return shardMap.spec.firstCode();

@@ -4,12 +4,10 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import java.io.Serializable;
 import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.functions.OpenContext;
-import org.apache.flink.api.common.state.ListState;
-import org.apache.flink.api.common.state.ListStateDescriptor;
+import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
@@ -19,6 +17,7 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.functions.async.ResultFuture;
 import org.apache.flink.streaming.api.functions.async.RichAsyncFunction;
+import org.apache.flink.streaming.api.operators.StreamingRuntimeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,10 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
     @Nullable String of(I record);
   }
 
-  /** Makes the output of a record. The code is null for a null id, or an invalid one. */
+  /**
+   * Makes the output of a record, on the task's thread. The code is null for a null id, or an
+   * invalid one.
+   */
   @FunctionalInterface
   public interface WithCode<I, O> extends Serializable {
     O of(I record, @Nullable Long code);
@@ -51,7 +53,8 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
   private final IdOf<I> id;
   private final WithCode<I, O> output;
   private Mark expected;
-  private transient @Nullable ListState<String> checkpoint;
+  private transient @Nullable StreamingRuntimeContext subtask;
+  private transient @Nullable JobMark jobMark;
   private transient @Nullable SubtaskCodes codes;
 
   private AssignCodes(FlinkDictionary dictionary, IdOf<I> id, WithCode<I, O> output, Mark first) {
@@ -81,22 +84,24 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
         .returns(outputType);
   }
 
+  /** The context that an asynchronous function keeps can't reach the job manager. */
+  @Override
+  public void setRuntimeContext(RuntimeContext context) {
+    super.setRuntimeContext(context);
+    subtask = (StreamingRuntimeContext) context;
+  }
+
   @Override
   public void initializeState(FunctionInitializationContext context) throws Exception {
-    checkpoint =
-        context
-            .getOperatorStateStore()
-            .getUnionListState(new ListStateDescriptor<>("marks", String.class));
-    for (String mark : checkpoint.get()) {
-      expected =
-          Mark.parse(mark).merge("this job's output", expected, "'" + dictionary.name() + "'");
-    }
+    jobMark =
+        new JobMark(
+            Objects.requireNonNull(subtask), context.getOperatorStateStore(), dictionary.name());
+    expected = jobMark.restore(expected);
   }
 
   @Override
   public void snapshotState(FunctionSnapshotContext context) throws Exception {
-    Mark written = codes == null ? expected : codes.mark();
-    Objects.requireNonNull(checkpoint).update(List.of(written.toString()));
+    Objects.requireNonNull(jobMark).save(codes == null ? expected : codes.mark());
   }
 
   @Override
@@ -104,7 +109,7 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
     codes =
         new SubtaskCodes(
             dictionary,
-            expected,
+            named -> named.at(expected).mark(),
             getRuntimeContext().getMetricGroup().counter(SubtaskCodes.INVALID_IDS));
   }
 
@@ -113,7 +118,9 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
     var unused =
         Objects.requireNonNull(codes)
             .codeOf(id.of(record))
-            .thenAccept(code -> result.complete(Collections.singletonList(output.of(record, code))))
+            // Flink calls a supplier on the task's thread.
+            .thenAccept(
+                code -> result.complete(() -> Collections.singletonList(output.of(record, code))))
             .exceptionally(
                 failure -> {
                   result.completeExceptionally(failure);

@@ -1,12 +1,15 @@
 package dev.permacode.flink;
 
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.Mark;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.table.annotation.DataTypeHint;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * beside one into values (journal/bugs/flink-sql-turns-nulls-into-values.md).
  *
  * <p>A function has no state, so the query says which codes its output already has: a mark, or the
- * dictionary's identity. The cluster is named by the job's global parameters.
+ * dictionary's identity. It refuses a history that may have lost a later version. The cluster is
+ * named by the job's global parameters.
  */
 @FunctionHint(output = @DataTypeHint("ROW<code BIGINT>"))
 public final class AssignFunction extends AsyncTableFunction<Row> {
@@ -99,7 +103,43 @@ public final class AssignFunction extends AsyncTableFunction<Row> {
     }
     return now.opened.computeIfAbsent(
         List.of(dictionary, mark),
-        key -> new SubtaskCodes(settings(now.context, dictionary), parse(mark), now.invalidIds));
+        key ->
+            new SubtaskCodes(
+                settings(now.context, dictionary),
+                named -> coveringAllSince(parse(mark), named),
+                now.invalidIds));
+  }
+
+  /** Before a restart, the job may have given any code of any version since the query's mark. */
+  private static Mark coveringAllSince(Mark given, Dictionary dictionary) {
+    dictionary.at(given);
+    refuseUnlessResumed(dictionary);
+    Snapshot latest = dictionary.latest();
+    latest.checkMark(given, "the query's mark");
+    OptionalLong kept = latest.highestCodeKeptSince(given.version());
+    if (kept.isPresent()) {
+      throw PermacodeException.invalid(
+          ("'%s' has been resumed after a restore or a loss since the query's mark, so any codes"
+                  + " above %d that this job gave before then are from another history. Take the"
+                  + " rows that have those out of its output, and encode them again. Then, or if it"
+                  + " has none, give the mark %s in the query.")
+              .formatted(dictionary.name(), kept.getAsLong(), latest.mark()));
+    }
+    return latest.mark();
+  }
+
+  /** A call would wait for the resume, and be answered after it with no further check. */
+  private static void refuseUnlessResumed(Dictionary dictionary) {
+    try {
+      dictionary.lastErasure();
+    } catch (PermacodeException failure) {
+      failure.rethrowUnless(PermacodeException.Kind.HALTED);
+      throw new PermacodeException(
+          failure.kind(),
+          "'%s' is stopped, or is a restore that has not been resumed. See `permacode status`."
+              .formatted(dictionary.name()),
+          failure);
+    }
   }
 
   private static Mark parse(String mark) {

@@ -9,6 +9,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.flink.metrics.Counter;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +25,17 @@ final class SubtaskCodes implements AutoCloseable {
   private final Assigner assigner;
   private Mark written;
 
-  /** It fails before it has added anything, if the name is now another dictionary's. */
-  SubtaskCodes(FlinkDictionary settings, Mark expected, Counter invalidIds) {
+  /**
+   * @param start gives a mark of the dictionary that covers the job's output so far, or fails. By
+   *     then nothing has been added.
+   */
+  SubtaskCodes(FlinkDictionary settings, Function<Dictionary, Mark> start, Counter invalidIds) {
     this.settings = settings;
     this.invalidIds = invalidIds;
-    this.written = expected;
     this.cluster = settings.connect();
     try {
       Dictionary dictionary = cluster.dictionary(settings.name()).fixed();
-      dictionary.at(expected);
+      this.written = start.apply(dictionary);
       this.assigner = dictionary.newAssigner(settings.reading(), settings.onInvalid());
     } catch (RuntimeException failure) {
       cluster.close();

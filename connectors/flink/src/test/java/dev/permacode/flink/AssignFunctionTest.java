@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,7 @@ import org.apache.flink.util.CloseableIterator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(SharedCluster.class)
 final class AssignFunctionTest {
@@ -197,6 +201,33 @@ final class AssignFunctionTest {
 
     assertThatThrownBy(() -> run(sql)).hasStackTraceContaining("different dictionaries");
     assertThat(successor.latest().size()).isZero();
+  }
+
+  /** The second run stands for any restart, since the function keeps nothing. */
+  @Test
+  void aJobDoesNotGoOnInAHistoryThatMayLackItsCodes(TestCluster cluster, @TempDir Path folder)
+      throws Exception {
+    Dictionary users = create("sql-restored", ValueKind.BYTES);
+    String mark = users.load(Strings.of(List.of("ann"))).result().mark().toString();
+    String byIdentity = assigning(users, "'bob'");
+    String byMark = byIdentity.replace(users.identity(), mark);
+    Cli cli = cluster.cli(folder);
+    cli.run("backup", "sql-restored", "--to", "backup").succeeded();
+    assertThat(run(byMark)).containsExactly(Row.of(2L));
+
+    cli.run("drop", "sql-restored", "--confirm", "sql-restored").succeeded();
+    cli.run("restore", "sql-restored", "--from", "backup").succeeded();
+    assertThatThrownBy(() -> run(byMark)).hasStackTraceContaining("has not been resumed");
+    cli.run("resume", "sql-restored", "--after", 2).succeeded();
+
+    Snapshot resumed = client.dictionary("sql-restored").latest();
+    for (String sql : List.of(byMark, byIdentity)) {
+      assertThatThrownBy(() -> run(sql))
+          .hasStackTraceContaining("codes above 1")
+          .hasStackTraceContaining("give the mark " + resumed.mark());
+    }
+    assertThat(client.dictionary("sql-restored").latest().count()).isOne();
+    assertThat(run(byMark.replace(mark, resumed.mark().toString()))).containsExactly(Row.of(3L));
   }
 
   @Test

@@ -6,6 +6,10 @@
 
 **Cause:** Spark uses a cache while the plan is the same, and a lookup's plan has the version. On the original an erasure is a new version, so the cache is passed over. A standby hides the value with no new version.
 
-**Decision:** It is a limit, which `sql.md` and `erasing.md` now state. Spark's cache keeps the bytes in either case, and also gives them on the original for a frame, or for a lookup that names its version.
+**At first** it was stated as a limit, on the wrong guess that a fix needed a new field in the protocol.
 
-**Options:** A plan could include the erasures that a standby has heard of. A version doesn't carry those, so that would take a new field in the protocol, and would mend only one of these cases.
+**Fix:** A decode's plan has the dictionary's last erasure, which the leader already tells. So a new query passes over an older cache, also where it names its version. A standby can't tell its last erasure, so there each query has a random number, and no cache is used.
+
+**Test:** `CacheChecks`. Both of its tests failed on 0.7.0's jar.
+
+**Cost:** One request for each query that decodes, which waits up to 5 s if there is no leader. The cache still holds its bytes, and a frame that was made before the erasure still reads them: that is the user's own copy.

@@ -11,5 +11,4 @@ Other checks also refuse more than they must. Each has a test in `VouchChecks` o
 | Refused | Why | Meanwhile |
 |---|---|---|
 | A load of text that `get_json_object` takes out of JSON which also holds codes | [The check of loads](spark-loads-codes-as-text.md) can't follow one field through text. | Use `exact`. |
-| A running union (`OVER`) that Spark has written, beside marked sets or in a decode | The trace ends at a window, so it gets no mark. | Use `assumeSame` or `--assume-same`. |
 | A decode of a cached frame whose file has been deleted | [The file's mark](spark-checks-marks-only-once.md) can no longer be read. | Keep the file until the frame is done with. |

@@ -23,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of a column of codes.
  *
+ * @param erasures differs once values may have been erased, so that no older cache is used
  * @param assumeSame whether the user has vouched for all of the session's codes
  */
 record Decoding(
-    Target target, Mark mark, String column, boolean assumeSame, boolean isBinary, Beside beside)
+    Target target,
+    Mark mark,
+    long erasures,
+    String column,
+    boolean assumeSame,
+    boolean isBinary,
+    Beside beside)
     implements Addition {
   private static final int WINDOW_ROWS = 1 << 13;
 
@@ -45,7 +52,7 @@ record Decoding(
   }
 
   Decoding with(Beside other) {
-    return new Decoding(target, mark, column, assumeSame, isBinary, other);
+    return new Decoding(target, mark, erasures, column, assumeSame, isBinary, other);
   }
 
   @Override

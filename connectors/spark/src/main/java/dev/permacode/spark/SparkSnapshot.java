@@ -9,17 +9,24 @@ import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Lookup;
 import dev.permacode.spark.plan.Provenance;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a dictionary, for DataFrames. The frames that it returns are lazy. */
 public final class SparkSnapshot {
+  private static final int SECONDS_FOR_THE_LEADER = 5;
+
   private final Target target;
   private final Snapshot snapshot;
   private final Reading reading;
+  private @Nullable Long erasures;
 
   SparkSnapshot(Target target, Snapshot snapshot, Reading reading) {
     this.target = target;
@@ -74,7 +81,8 @@ public final class SparkSnapshot {
     boolean assumeSame = Target.assumesSame(frame.sparkSession());
     Source codes = codes(frame, column, "_value");
     Decoding decoding =
-        new Decoding(target, snapshot.mark(), column, assumeSame, isBinary, Beside.NOTHING);
+        new Decoding(
+            target, snapshot.mark(), erasures(), column, assumeSame, isBinary, Beside.NOTHING);
     Provenance from = codes.provenance();
     // A vouch is a lookup too, so it is the way past values that disagree.
     boolean isOfLookups = from.scans().isEmpty() && from.breaks().isEmpty();
@@ -83,6 +91,22 @@ public final class SparkSnapshot {
         .filter(values -> !assumeSame && !isOfLookups)
         .map(values -> codes.add(decoding.with(Beside.SOME_VALUES), values))
         .orElseGet(() -> codes.add(decoding));
+  }
+
+  /**
+   * An erasure changes what every version decodes to. A standby can't tell its last one, and nor
+   * can a cluster with no leader, so there this is a number that no other snapshot has.
+   */
+  private synchronized long erasures() {
+    if (erasures == null) {
+      long unknown = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
+      erasures =
+          CompletableFuture.supplyAsync(target.dictionary()::lastErasure)
+              .orTimeout(SECONDS_FOR_THE_LEADER, TimeUnit.SECONDS)
+              .exceptionally(failure -> unknown)
+              .join();
+    }
+    return erasures;
   }
 
   /**
@@ -117,7 +141,14 @@ public final class SparkSnapshot {
     boolean assumeSame = Target.assumesSame(SparkSession.active());
     return overCodes(
         codes,
-        new Decoding(target, snapshot.mark(), nameOf(codes), assumeSame, isBinary, Beside.NOTHING));
+        new Decoding(
+            target,
+            snapshot.mark(),
+            erasures(),
+            nameOf(codes),
+            assumeSame,
+            isBinary,
+            Beside.NOTHING));
   }
 
   Expression vouching(Expression codes) {

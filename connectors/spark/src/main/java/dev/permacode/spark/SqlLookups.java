@@ -11,6 +11,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -23,8 +24,8 @@ import scala.Option;
 
 /** Turns the SQL functions that name a dictionary into the connector's calls. */
 final class SqlLookups {
-  /** The latest version of each dictionary, by the query that is being analysed. */
-  private static final Map<QueryPlanningTracker, Map<String, SparkSnapshot>> PINNED =
+  /** The versions that are read, by the query that is being analysed. */
+  private static final Map<QueryPlanningTracker, Map<List<?>, SparkSnapshot>> PINNED =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private SqlLookups() {}
@@ -40,7 +41,7 @@ final class SqlLookups {
         && arguments.size() == 3
         && arguments.get(2).dataType() instanceof IntegralType
         && constant(arguments.get(2)).orElse(null) instanceof Number version) {
-      return call.apply(open(name.get()).at(version.longValue()), arguments.get(0));
+      return call.apply(at(name.get(), version.longValue()), arguments.get(0));
     }
     throw PermacodeException.invalid(
         "Give a column, a dictionary's name and, unless it is the latest, a version, as in %s(user, 'user_id', 7). The name and the version must be constants or variables, and not null."
@@ -95,13 +96,21 @@ final class SqlLookups {
     return SparkDictionary.open(SparkSession.active(), name);
   }
 
-  /** The same for every call in one query, and in the views that it reads. */
   private static SparkSnapshot latest(String name) {
+    return pinned(List.of(name), () -> open(name).latest());
+  }
+
+  private static SparkSnapshot at(String name, long version) {
+    return pinned(List.of(name, version), () -> open(name).at(version));
+  }
+
+  /** The same for every call in one query, and in the views that it reads. */
+  private static SparkSnapshot pinned(List<?> key, Supplier<SparkSnapshot> pin) {
     Option<QueryPlanningTracker> query = QueryPlanningTracker.get();
     return query.isEmpty()
-        ? open(name).latest()
+        ? pin.get()
         : PINNED
             .computeIfAbsent(query.get(), absent -> new ConcurrentHashMap<>())
-            .computeIfAbsent(name, absent -> open(name).latest());
+            .computeIfAbsent(key, absent -> pin.get());
   }
 }

@@ -2,9 +2,11 @@ package dev.permacode.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.spark.plan.Catalyst;
 import dev.permacode.testkit.Page;
 import java.nio.file.Path;
 import java.util.List;
@@ -96,6 +98,38 @@ class AssignChecks extends Checks {
     assertThat(run("SELECT again = id_code AND permacode_decode(other, $D) = upper(id) FROM made"))
         .isNotEmpty()
         .allMatch(row -> row.getBoolean(0));
+  }
+
+  @Test
+  void aPipeMustKeepTheCodes() {
+    assumeFalse(Catalyst.SPARK_3, "Pipes came with Spark 4");
+    String pipe = "INSERT INTO coded FROM events |> EXTEND $ID AS code |> ";
+    for (String step :
+        List.of(
+            "SELECT day, id, day",
+            "SELECT day, id, if(day = 1, code, null)",
+            "SET code = 1",
+            "DROP code |> EXTEND 1 AS one")) {
+      assertThatThrownBy(() -> run(pipe + step), step).hasStackTraceContaining("whole column");
+    }
+    assertThat(plain.latest().size()).isZero();
+
+    run(pipe + "SELECT day, id, code AS renamed");
+    assertCodes(spark.table("coded"), 3000);
+  }
+
+  @Test
+  void codesAreFittedToTheTablesTypesButNotOnlySortedBy() {
+    assertThatThrownBy(() -> run("INSERT INTO coded SELECT *, 1 FROM events ORDER BY $ID"))
+        .hasStackTraceContaining("whole column");
+    assertThat(plain.latest().size()).isZero();
+
+    run(
+        "CREATE TABLE made (narrow int, text varchar(9), exact decimal(9)) USING parquet LOCATION '"
+            + folder
+            + "/made'");
+    run("INSERT INTO made SELECT $ID, $ID, $ID FROM events WHERE id = 'u1'");
+    assertThat(run("SELECT DISTINCT * FROM made")).hasToString("[[1,1,1]]");
   }
 
   @Test

@@ -161,9 +161,45 @@ class MergeChecks extends Checks {
         .selectExpr("permacode_union_agg(bitmap) OVER () AS bitmap")
         .write()
         .parquet(folder + "/total");
-    KnownIssue.expectFailure(
-        "spark-refuses-sets-that-it-keeps-apart",
-        () -> command(0, "decode", plain.name(), folder + "/total", "--out=-"));
+    assertThat(command(0, "decode", plain.name(), folder + "/total", "--out=-")).contains("ann");
+  }
+
+  @Test
+  void codesAreTracedThroughAWithTableAndAWindow(@TempDir Path folder) {
+    for (String kind : List.of("users", "devices")) {
+      SparkDictionary.open(spark, client.create(kind + plain.name()).name())
+          .load(spark.sql("SELECT '" + kind + "' AS id"), "id")
+          .frame()
+          .write()
+          .parquet(folder + "/" + kind);
+      spark.read().parquet(folder + "/" + kind).createOrReplaceTempView(kind);
+    }
+    String count = "SELECT permacode_count(permacode_bitmap_agg(id_code)) FROM ";
+    // Spark keeps such a table apart, since it is read twice and must give the same rows.
+    String drawn = "WITH drawn AS (SELECT *, rand() AS lot FROM ids) ";
+    String[] queries = {
+      drawn + count + "drawn WHERE lot <= (SELECT max(lot) FROM drawn)",
+      drawn + "SELECT (" + count + "drawn), max(lot) FROM drawn",
+      count + "(SELECT last(id_code) OVER (PARTITION BY id) AS id_code FROM ids)",
+      count + "(SELECT lag(id_code, 0) OVER (ORDER BY id) AS id_code FROM ids)",
+      count + "(SELECT max_by(id_code, id) AS id_code FROM ids GROUP BY id)"
+    };
+
+    spark.sql("CREATE TEMP VIEW ids AS TABLE users UNION ALL TABLE devices");
+    assertAll(refused("different dictionaries", queries));
+
+    spark.sql("CREATE OR REPLACE TEMP VIEW ids AS TABLE users");
+    for (String query : queries) {
+      assertThat(spark.sql(query).head().getLong(0)).as(query).isOne();
+    }
+    String decode = "SELECT permacode_decode(%s OVER (ORDER BY id), 'users%s') FROM ids";
+    assertThat(spark.sql(decode.formatted("max(id_code)", plain.name())).head().getString(0))
+        .isEqualTo("users");
+    assertAll(
+        refused(
+            "not verified",
+            decode.formatted("sum(id_code)", plain.name()),
+            decode.formatted("lag(id_code, 1, 1)", plain.name())));
   }
 
   @Test

@@ -90,7 +90,8 @@ class SparkTest {
     return Stream.concat(
         onBothSparks(SqlChecks.class, JoinedFileChecks.class),
         Stream.concat(
-            onBothSparks(CountChecks.class, MergeChecks.class), onBothSparks(AssignChecks.class)));
+            onBothSparks(CountChecks.class, MergeChecks.class, CacheChecks.class),
+            onBothSparks(AssignChecks.class)));
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -20,6 +21,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
@@ -42,6 +44,11 @@ public final class AssigningWrite {
       Set.of(
           "Project SubqueryAlias ResolvedHint WithCTE Sort Distinct Repartition RepartitionByExpression RebalancePartitions"
               .split(" "));
+
+  /** What renames a column, or fits it to the type of the table's. */
+  private static final Pattern WRAPPERS =
+      Pattern.compile(
+          "Alias|Cast|CheckOverflowInTable.*|AssertNotNull|KnownNotNull|.*WriteSideCheck");
 
   /** A column of values, and their dictionary's name. */
   public record Choice(String column, String dictionary) {}
@@ -96,50 +103,51 @@ public final class AssigningWrite {
   }
 
   /**
-   * A SELECT over the assigning subquery may only choose and rename columns, and keep the codes.
+   * Every projection above the assigning one must keep the codes. One over a subquery may only
+   * choose and rename columns. Any other may be Spark's own, which fits the rows to the table.
    */
   private static void refuseUnlessCodesArePassedOn(List<LogicalPlan> path) {
-    for (int i = 0; i + 1 < path.size(); i++) {
-      if (path.get(i) instanceof Project select && isSubquery(path.get(i + 1))) {
-        List<Expression> kept =
-            columnsOf(select).stream()
-                .map(it -> it instanceof Alias alias ? alias.child() : it)
-                .toList();
-        if (!kept.stream().allMatch(Attribute.class::isInstance)
-            || !kept.stream()
-                .map(it -> ((Attribute) it).exprId())
-                .toList()
-                .containsAll(codesIn(path.subList(i + 1, path.size())))) {
+    int last = path.size() - 1;
+    List<Set<ExprId>> codes =
+        columnsOf(path.get(last)).stream()
+            .filter(AssigningWrite::assigns)
+            .map(it -> Set.of(((NamedExpression) it).exprId()))
+            .toList();
+    for (int i = last - 1; i >= 0; i--) {
+      if (path.get(i) instanceof Project select) {
+        boolean mayFit = !isSubquery(path.get(i + 1));
+        codes = codes.stream().map(copies -> copiesIn(select, copies)).toList();
+        if (codes.stream().anyMatch(Set::isEmpty)
+            || !(mayFit || columnsOf(select).stream().allMatch(AssigningWrite::isChosen))) {
           throw Assignment.misplaced();
         }
       }
     }
   }
 
+  private static boolean isChosen(Expression column) {
+    return (column instanceof Alias alias ? alias.child() : column) instanceof Attribute;
+  }
+
+  /** The projection's columns that have the cells of any of these. */
+  private static Set<ExprId> copiesIn(Project select, Set<ExprId> columns) {
+    return columnsOf(select).stream()
+        .filter(it -> unwrapped(it) instanceof Attribute own && columns.contains(own.exprId()))
+        .map(it -> ((NamedExpression) it).exprId())
+        .collect(Collectors.toSet());
+  }
+
+  private static Expression unwrapped(Expression cells) {
+    String name =
+        cells instanceof StaticInvoke call ? call.functionName() : cells.getClass().getSimpleName();
+    return WRAPPERS.matcher(name).matches()
+        ? unwrapped(Catalyst.<Expression>list(cells, "children").get(0))
+        : cells;
+  }
+
   private static boolean isSubquery(LogicalPlan node) {
     return node instanceof SubqueryAlias
         || (node instanceof ResolvedHint && isSubquery(sourceOf(node)));
-  }
-
-  /** The assigned columns, as the first of the nodes gives them. */
-  private static List<ExprId> codesIn(List<LogicalPlan> path) {
-    List<ExprId> codes = List.of();
-    for (int i = path.size() - 1; i >= 0; i--) {
-      if (path.get(i) instanceof Project select) {
-        List<ExprId> below = codes;
-        codes =
-            columnsOf(select).stream()
-                .filter(
-                    it ->
-                        assigns(it)
-                            || ((it instanceof Alias alias ? alias.child() : it)
-                                    instanceof Attribute column
-                                && below.contains(column.exprId())))
-                .map(it -> ((NamedExpression) it).exprId())
-                .toList();
-      }
-    }
-    return codes;
   }
 
   /** Not every command has it among its children. */

@@ -3,8 +3,10 @@ package dev.permacode.spark.plan;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 
@@ -68,10 +70,26 @@ public final class MergedSets extends Rule<LogicalPlan> {
 
   private static boolean hasCall(LogicalPlan node) {
     return Catalyst.<Expression>list(node, "expressions").stream()
-        .anyMatch(cells -> cells.exists(it -> isOurs(it) || isSparksOwn(it)));
+        .anyMatch(cells -> cells.exists(it -> isOurs(it) || isSparksOwn(it) || isLeftToUs(it)));
+  }
+
+  /** Spark runs this rule on each subquery by itself, where no table of an outer WITH shows. */
+  private static boolean isLeftToUs(Expression cells) {
+    return cells instanceof SubqueryExpression subquery
+        && subquery.plan().exists(MergedSets::hasCall)
+        && readsWithTable(subquery.plan());
+  }
+
+  private static boolean readsWithTable(LogicalPlan plan) {
+    return plan.exists(
+        node ->
+            node instanceof CTERelationRef
+                || Catalyst.<LogicalPlan>list(node, "subqueries").stream()
+                    .anyMatch(MergedSets::readsWithTable));
   }
 
   private static LogicalPlan checked(LogicalPlan plan, Tracer tracer, Check check) {
+    tracer.noteTablesOf(plan);
     return plan.mapExpressions(cells -> checked(plan, cells, tracer, check))
         .mapChildren(child -> checked(child, tracer, check));
   }
@@ -82,6 +100,8 @@ public final class MergedSets extends Rule<LogicalPlan> {
     if (isOurs(cells) || isSparksOwn(cells)) {
       long tag = check.dictionaryOf(new Call(tracer.ofSets(plan, cells), isSparksOwn(cells)));
       own = cells instanceof SetAggregate aggregate ? aggregate.ofDictionary(tag) : cells;
+    } else if (cells instanceof SubqueryExpression subquery && isLeftToUs(subquery)) {
+      own = subquery.withNewPlan(checked(subquery.plan(), tracer, check));
     }
     return own.mapChildren(argument -> checked(plan, argument, tracer, check));
   }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,13 +25,17 @@ import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.Inline;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
+import org.apache.spark.sql.catalyst.expressions.WindowExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Expand;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
@@ -67,15 +72,28 @@ final class Tracer {
           .flatMap(names -> Stream.of(names.split(" ")))
           .collect(Collectors.toUnmodifiableSet());
 
-  /** Expressions that give a cell of their first argument. So does a cast to long. */
+  /** Expressions that give a cell of their first argument. So do a cast to long and a window. */
   private static final Set<String> EXPRESSIONS =
       Set.of("Alias", "AggregateExpression", "First", "Last", "Min", "Max");
+
+  /** Others that choose among their first argument's cells. They show marks, and verify none. */
+  private static final Set<String> CHOOSERS =
+      Set.of("Lag", "Lead", "NthValue", "MaxBy", "MinBy", "Mode");
 
   private record Columns(List<Attribute> inOrder, Map<ExprId, Integer> positions) {}
 
   private final IdentityHashMap<LogicalPlan, Columns> outputs = new IdentityHashMap<>();
   private final IdentityHashMap<SparkPlan, Listings> ofCaches = new IdentityHashMap<>();
   private final Listings unplanned = new Listings();
+  private final Map<Long, LogicalPlan> withTables = new HashMap<>();
+
+  /** Until its last rules, Spark leaves some tables of a WITH clause apart from their readers. */
+  void noteTablesOf(LogicalPlan node) {
+    if (node instanceof WithCTE) {
+      Catalyst.<CTERelationDef>list(node, "cteDefs")
+          .forEach(table -> withTables.put(table.id(), table.child()));
+    }
+  }
 
   /** Of an expression over the columns of the plan's children, whose rows {@code input} gives. */
   Provenance ofInput(LogicalPlan plan, Expression cells, SparkPlan input) {
@@ -153,6 +171,7 @@ final class Tracer {
       Optional<Metadata> lookup = Lookup.in(plan).map(it -> it.addition().metadata());
       Optional<ParquetFiles> parquet = listings.readBy(plan);
       found.columns().add(column);
+      noteTablesOf(plan);
       if (isLast && lookup.isPresent() && !lookup.get().equals(Metadata.empty())) {
         found.lookups().add(lookup.get());
       } else if (parquet.isPresent()) {
@@ -170,6 +189,8 @@ final class Tracer {
             ofCaches.computeIfAbsent(filler, absent -> new Listings(filler)));
       } else if (plan instanceof LogicalQueryStage stage) {
         column(stage.logicalPlan(), position, listings);
+      } else if (plan instanceof CTERelationRef reader && withTables.containsKey(reader.cteId())) {
+        column(Objects.requireNonNull(withTables.get(reader.cteId())), position, listings);
       } else if (plan instanceof Union) {
         children.forEach(child -> column(child, position, listings));
       } else if (children.isEmpty()) {
@@ -191,7 +212,8 @@ final class Tracer {
       if (plan instanceof Project || plan instanceof Aggregate) {
         String list = plan instanceof Project ? "projectList" : "aggregateExpressions";
         return List.of(Catalyst.<Expression>list(plan, list).get(position));
-      } else if (!passesBreaks || plan.inputSet().contains(column)) {
+      } else if (plan.inputSet().contains(column)
+          || !(passesBreaks || plan.nodeName().equals("Window"))) {
         return List.of(column);
       } else if (plan instanceof Expand) {
         return Catalyst.list(plan, "projections").stream()
@@ -214,6 +236,7 @@ final class Tracer {
       if (cells instanceof Attribute column) {
         input(plan, column, listings);
       } else if (EXPRESSIONS.contains(cells.getClass().getSimpleName())
+          || (cells instanceof WindowExpression && !passesBreaks)
           || (cells instanceof Cast && (cells.dataType() instanceof LongType || passesBreaks))) {
         expression(plan, arguments.get(0), listings);
       } else if (passesBreaks) {
@@ -339,9 +362,12 @@ final class Tracer {
       return Optional.empty();
     }
 
-    /** What has the same codes in another form: a cast's argument, a bitmap or an array. */
+    /**
+     * What has the same codes in another form, or more of them: an argument, a bitmap or an array.
+     */
     private Optional<Expression> codesBehind(LogicalPlan plan, Expression cells) {
       if ((cells instanceof Cast && cells.dataType() instanceof NumericType)
+          || CHOOSERS.contains(cells.getClass().getSimpleName())
           || MergedSets.listsCodes(cells)) {
         return Optional.of(Catalyst.<Expression>list(cells, "children").get(0));
       } else if (plan instanceof Generate generate

@@ -28,6 +28,6 @@ The check also refused `n!=all` among numbers, which leaves out a row of totals 
 For `--by`, the first idea was to refuse only what is 0 in every group. That misses the nearest forms: with `b:dt>=1` the first day has a count and the others 0, and `b - a` gives each day's whole count for its new users.
 So the rule is that sets which `&` or `-` compare have the same conditions on a `--by` column. It also refuses a few sound questions, whose condition can move to `--where`.
 
-It can't see a `--by` column that merely follows a set's column, such as `day` beside `dt`. Refusing whenever no group has rows in both sets would catch that, but would refuse two days that honestly share no campaign.
+It can't see a `--by` column that merely follows a set's column, such as `day` beside `dt`. Refusing whenever no group has rows in both sets would catch that, but would refuse two days that honestly share no campaign. [A narrower check](questions-as-they-were-asked.md#groups-that-follow-a-set) came later.
 
 `CountChecks` holds the refusals against a search through every row that its random conditions tell apart.

@@ -155,7 +155,8 @@ final class BitmapTablesTest extends Workbench {
     assertThat(count("t", "--where", "g=7", "--as", "bytes")).isEqualTo("1\n");
     cli.run("count", "t", "--where", "g>5").failed(1, "compares numbers, and 'none' is not one");
     cli.run("count", "t", "--where", "dt<2026-1-9").failed(1, "compares times");
-    assertThat(count("t", "--where", "dt<2026-01-05T07:00")).isEqualTo("2\n");
+    cli.run("count", "t", "--where", "dt<2026-01-05T07:00").failed(1, "inside the day");
+    assertThat(count("t", "--where", "dt<2026-01-06T07:00")).isEqualTo("2\n");
 
     cli.run("count", "t", "--where", "site=1").failed(1, "no column \"site\"");
     cli.run("count", "t", "--where", "g==7").failed(2, "a column, one of");
@@ -273,6 +274,8 @@ final class BitmapTablesTest extends Workbench {
       cli.run("count", first, requirement).failed(1, "1 of the 2 files");
       assertThat(count("t/dt=1", requirement)).isEqualTo("2000000\n");
     }
+    cli.run("count", first).failed(1, "1 of the 2 files");
+    cli.run("bitmap", first, "--table", "--out=rolled").failed(1, "1 of the 2 files");
     assertThat(count(first, "t/dt=2", "--require=dt=2..2")).isEqualTo("1\n");
   }
 

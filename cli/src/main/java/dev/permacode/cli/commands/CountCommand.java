@@ -160,8 +160,7 @@ final class CountCommand extends CountingCommand {
             ranges,
             madeFrom.isEmpty()
                 ? null
-                : input.open(madeFrom, "", null, memory.spillFolder()).selection(),
-            TableOptions.areAmong(paths));
+                : input.open(madeFrom, "", null, memory.spillFolder()).selection());
     return memory
         .pipeline()
         .run(

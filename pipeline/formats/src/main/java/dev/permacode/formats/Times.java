@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 public final class Times {
   private static final Pattern ISO =
       Pattern.compile(
-          "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:[\\d:.]{2,15})"
+          "((?:\\d{4}|[+-]\\d{4,9})-\\d\\d-\\d\\d)(?:[T ](\\d\\d:[\\d:.]{2,15})"
               + " ?(UTC|GMT|Z|[+-][\\d:]{2,5}|[A-Z]\\w+/[\\w/+-]{1,40})?)?");
 
   private Times() {}
@@ -29,8 +29,21 @@ public final class Times {
     return ISO_LOCAL_DATE_TIME.format(LocalDateTime.ofInstant(time, UTC)).replace('T', ' ');
   }
 
-  /** The text of any usual spelling. A date is its midnight, and a time with no zone is in UTC. */
+  /** The text of any usual spelling. */
   public static Optional<String> canonical(String spelling) {
+    return inUtc(spelling).map(time -> text(time.toInstant(UTC)));
+  }
+
+  /** Whether a spelling that {@link #inUtc} reads has no time of day. */
+  public static boolean isDate(String spelling) {
+    return !spelling.contains(":");
+  }
+
+  /**
+   * Reads any usual spelling. A date is its midnight, and a time with no zone is in UTC. A year
+   * beyond four digits has a sign, as {@link #text} writes it.
+   */
+  public static Optional<LocalDateTime> inUtc(String spelling) {
     Matcher parts = ISO.matcher(spelling);
     if (!parts.matches()) {
       return Optional.empty();
@@ -42,7 +55,7 @@ public final class Times {
       // The hour in which clocks go back has two instants.
       List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
       return offsets.size() == 1
-          ? Optional.of(text(local.toInstant(offsets.getFirst())))
+          ? Optional.of(LocalDateTime.ofInstant(local.toInstant(offsets.getFirst()), UTC))
           : Optional.empty();
     } catch (DateTimeException noSuchTime) {
       return Optional.empty();

@@ -72,6 +72,7 @@ public final class BitmapTables {
     filter = new RowFilter(inputs.files(), question, merging);
     List<InputFile> candidates = inputs.files().stream().filter(filter::foldersAllow).toList();
     var _ = inputs.with(candidates).checked();
+    WholeTables.check(candidates);
     sections = Parallel.map(columns, this::neededOf).stream().flatMap(List::stream).toList();
   }
 

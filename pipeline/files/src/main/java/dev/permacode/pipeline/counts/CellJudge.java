@@ -75,10 +75,14 @@ final class CellJudge implements ValueNumbering {
 
   /**
    * Refuses a value that is not of the type of all of the column's cells, such as 1 among booleans.
-   * It would be compared by its bytes, and equal none. Call it once all cells have been judged.
+   * It would be compared by its bytes, and equal none. It also refuses a time inside a cell's
+   * period. Call it once all cells have been judged.
    */
   void checkTypeOfValue() {
     condition.values().stream().map(Cells::ofText).forEach(this::checkTypeOf);
+    if (!synonyms.takesAllForText() || condition.isOnOrder()) {
+      Periods.checkNoneIsCut(condition, verdicts.keySet());
+    }
   }
 
   private void checkTypeOf(String value) {

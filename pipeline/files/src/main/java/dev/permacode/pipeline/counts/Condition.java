@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
+import dev.permacode.formats.Times;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -84,6 +85,10 @@ public record Condition(String column, String operator, List<String> values) {
   /** Of a condition on order. */
   private String bound() {
     return values.getFirst();
+  }
+
+  boolean isOnOrder() {
+    return !operator.equals("=") && !operator.equals("!=");
   }
 
   boolean isOn(String otherColumn) {
@@ -188,7 +193,7 @@ public record Condition(String column, String operator, List<String> values) {
             kind.canonical(new String(name, ISO_8859_1)).orElseThrow(() -> misfit(name, kind));
         return wanted.test(
             kind == Synonyms.TIME
-                ? cell.compareTo(limit)
+                ? Times.inUtc(cell).orElseThrow().compareTo(Times.inUtc(limit).orElseThrow())
                 : new BigDecimal(cell).compareTo(new BigDecimal(limit)));
       }
     }

@@ -91,8 +91,16 @@ public record Question(
     return sets.values().stream().flatMap(List::stream).distinct().toList();
   }
 
-  /** Whether a row with this cell in this column is in no set. A null meets no condition. */
+  /**
+   * Whether a row with this cell in this column is in no set. A null meets no condition. A period
+   * that a condition cuts through is not ruled out, so that it is met and refused.
+   */
   public boolean rulesOut(String column, @Nullable String cell, Merging merging) {
+    if (cell != null
+        && conditions().stream()
+            .anyMatch(it -> it.isOn(column) && Periods.problemOf(it, List.of(cell)).isPresent())) {
+      return false;
+    }
     return sets.values().stream()
         .allMatch(
             set ->

@@ -1,7 +1,9 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Times;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -17,8 +19,6 @@ public record RequiredRange(String column, Unit unit, long first, long last) {
       Pattern.compile("\\s*([^=]*[^=\\s])\\s*=\\s*(.+?)(?:\\.\\.(.+?))?\\s*");
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern INTEGER = Pattern.compile("\\d{1,15}");
-  private static final Pattern START_OF_A_TIME =
-      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)(?:[ T](\\d\\d).*)?");
   private static final int HOURS_A_DAY = 24;
   static final int MOST_STEPS = 1_000_000;
 
@@ -37,6 +37,9 @@ public record RequiredRange(String column, Unit unit, long first, long last) {
       OptionalLong first = stepOf(unit, from);
       OptionalLong last = unit == unitOf(to) ? stepOf(unit, to) : OptionalLong.empty();
       if (first.isPresent() && last.isPresent() && first.getAsLong() <= last.getAsLong()) {
+        if (unit == Unit.HOUR) {
+          checkWholeHours(Times.inUtc(from).orElseThrow(), Times.inUtc(to).orElseThrow());
+        }
         return new RequiredRange(parts.group(1), unit, first.getAsLong(), last.getAsLong());
       }
     }
@@ -57,13 +60,21 @@ public record RequiredRange(String column, Unit unit, long first, long last) {
           ? OptionalLong.of(Long.parseLong(cell))
           : OptionalLong.empty();
     }
-    Matcher time = START_OF_A_TIME.matcher(Synonyms.TIME.canonical(cell).orElse(""));
-    if (!time.matches()) {
-      return OptionalLong.empty();
+    return Times.inUtc(cell).stream()
+        .mapToLong(
+            time -> {
+              long day = time.toLocalDate().toEpochDay();
+              return unit == Unit.DAY ? day : day * HOURS_A_DAY + time.getHour();
+            })
+        .findAny();
+  }
+
+  private static void checkWholeHours(LocalDateTime from, LocalDateTime to) {
+    if (!Periods.HOUR.startsAt(from)
+        || !(Periods.HOUR.startsAt(to) || Periods.HOUR.isInLastMinute(to))) {
+      throw PermacodeException.invalid(
+          "a range of hours goes by whole hours in UTC, and this one starts or ends inside one. For shorter periods, require the hours around them, and choose among those with --where.");
     }
-    long day = LocalDate.parse(time.group(1)).toEpochDay();
-    int hour = time.group(2) == null ? 0 : Integer.parseInt(time.group(2));
-    return OptionalLong.of(unit == Unit.DAY ? day : day * HOURS_A_DAY + hour);
   }
 
   long steps() {
@@ -96,6 +107,28 @@ public record RequiredRange(String column, Unit unit, long first, long last) {
                   LocalDate.ofEpochDay(Math.floorDiv(step, HOURS_A_DAY)),
                   Math.floorMod(step, HOURS_A_DAY));
     };
+  }
+
+  /** Whether no cell of this step can meet the condition. */
+  boolean isLeftOutBy(Condition condition, long place, Merging merging) {
+    if (!condition.isOn(column)) {
+      return false;
+    }
+    if (condition.operator().equals("!=")) {
+      return condition.values().stream().anyMatch(value -> placeOf(value) == place);
+    } else if (condition.operator().equals("=")) {
+      return condition.values().stream().noneMatch(value -> placeOf(value) == place);
+    }
+    // A step's first cell stands for it, unless the bound lies within it.
+    return !condition.isMetBy(textAt(place), merging)
+        && !(placeOf(condition.values().getFirst()) == place
+            && !isStart(condition.values().getFirst()));
+  }
+
+  private boolean isStart(String cell) {
+    return Times.inUtc(cell)
+        .map(unit == Unit.DAY ? Periods.DAY::startsAt : Periods.HOUR::startsAt)
+        .orElse(true);
   }
 
   /** What its rows meet. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Tells which of a question's sets each row of some tables is in. Sets go by their positions. */
 final class RowFilter {
   private final GroupColumns columns;
+  private final List<Condition> conditions;
   private final List<CellJudge> judges;
 
   /** For each set, the positions of its conditions. */
@@ -22,7 +23,7 @@ final class RowFilter {
 
   RowFilter(List<InputFile> files, Question question, Merging merging)
       throws IOException, InterruptedException {
-    List<Condition> conditions = question.conditions();
+    conditions = question.conditions();
     List<String> names = conditions.stream().map(Condition::column).toList();
     columns = new GroupColumns(files, names, "--where and --set", ReadOptions.DEFAULT, merging);
     for (int i = 0; i < conditions.size(); i++) {
@@ -46,6 +47,11 @@ final class RowFilter {
   boolean foldersAllow(InputFile file) {
     return Stream.of(conditionsOfSets)
         .anyMatch(set -> IntStream.of(set).allMatch(condition -> foldersAllow(file, condition)));
+  }
+
+  /** The same, for some of the question's conditions. */
+  boolean foldersAllow(InputFile file, List<Condition> some) {
+    return some.stream().allMatch(it -> foldersAllow(file, conditions.indexOf(it)));
   }
 
   private boolean foldersAllow(InputFile file, int condition) {

@@ -8,6 +8,7 @@ import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.columns.SoleDictionary;
 import dev.permacode.pipeline.counts.BitmapTables;
+import dev.permacode.pipeline.counts.FollowingColumns;
 import dev.permacode.pipeline.counts.FutileQuestions;
 import dev.permacode.pipeline.counts.GroupCounts;
 import dev.permacode.pipeline.counts.GroupKeys;
@@ -74,11 +75,12 @@ public final class CountTask {
       FutileQuestions.refuse(question, by, merging);
       Inputs inputs = source.codes();
       BitmapTables tables = new BitmapTables(inputs, column, question, merging);
-      required.check(inputs.files(), merging);
+      required.check(tables, by, merging);
       var _ = tables.origins().merge(merging.assumeSame());
       GroupKeys keys = new GroupKeys(tables.files(), by, ReadOptions.DEFAULT, merging);
       try (Spool spool = means.newSpool()) {
         TableCounting counting = new TableCounting(tables, keys, spool, means.memoryBytes());
+        FollowingColumns.refuse(tables, by, merging);
         return new Answer(
             breakdown.inPairs ? counting.countPairs() : counting.count(),
             keys.columns(),

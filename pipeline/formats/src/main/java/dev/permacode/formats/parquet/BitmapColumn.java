@@ -93,9 +93,9 @@ public final class BitmapColumn {
     return noteIn(Footer.read(source), BitmapTableWriter.MADE_FROM_KEY);
   }
 
-  /** Such as {@code 0/3}, for the first of a table's three files. */
-  public static String part(Source source) {
-    return noteIn(Footer.read(source), BitmapTableWriter.PART_KEY).orElse("0/1");
+  /** Such as {@code 0/3}, for the first of a table's three files. One of one has none. */
+  public static Optional<String> part(Source source) {
+    return noteIn(Footer.read(source), BitmapTableWriter.PART_KEY);
   }
 
   private static Optional<String> noteIn(Footer footer, String key) {

@@ -216,6 +216,21 @@ final class TableFieldsTest extends TableWorkbench {
     assertThat(lake.rows("coded", "uid")).containsExactlyInAnyOrder("ann", "cy");
   }
 
+  @Test
+  void aDayInAnotherZoneIsRefusedThoughItsFileIsRuledOut() throws Exception {
+    lake.createEvents();
+    for (int daysAgo = 0; daysAgo < 3; daysAgo++) {
+      lake.addEvents(daysAgo, "spring", "ann");
+    }
+    load().succeeded();
+    cli.run("bitmap", name("coded"), "--by", "ts_day", "--since", "20d", "--out", name("users"))
+        .succeeded();
+    for (int daysAgo = 0; daysAgo < 3; daysAgo++) {
+      cli.run("count", name("users"), "--where=ts_day>=" + TestLake.day(daysAgo) + "T00:00-05:00")
+          .failed(1, "inside the day");
+    }
+  }
+
   private Result loadCampaigns(String campaigns, Object... options) throws Exception {
     return cli.run(
         "load",

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
@@ -53,13 +54,18 @@ public final class LocationFileIO implements FileIO, SupportsStorageCredentials 
     if (url.startsWith(Locations.S3)) {
       return inS3(url);
     }
-    String local = path.replaceFirst("^file:(//(localhost)?)?/(?!/)", "/");
-    if (!local.startsWith("/")) {
-      throw PermacodeException.invalid(
-          "A table has the path %s. Only absolute local paths, file:/, s3:// and s3a:// can be used."
-              .formatted(path));
-    }
-    return new LocalFile(Path.of(local));
+    return onDisk(path)
+        .orElseThrow(
+            () ->
+                PermacodeException.invalid(
+                    "A table has the path %s. Only absolute local paths, file:/, s3:// and s3a:// can be used."
+                        .formatted(path)));
+  }
+
+  static Optional<LocalFile> onDisk(String path) {
+    return Optional.of(path.replaceFirst("^file:(//(localhost)?)?/(?!/)", "/"))
+        .filter(local -> local.startsWith("/"))
+        .map(local -> new LocalFile(Path.of(local)));
   }
 
   /** Any later error would quote the address. */

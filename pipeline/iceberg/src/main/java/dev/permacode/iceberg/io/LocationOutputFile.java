@@ -1,6 +1,7 @@
 package dev.permacode.iceberg.io;
 
 import dev.permacode.store.Audience;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -63,8 +64,11 @@ record LocationOutputFile(String location, Location file) implements OutputFile 
 
   private void store(byte[] bytes) throws IOException {
     List<Location> changed = LocationFileIO.foldersThatGain(file);
+    // Only a bucket's policy says who may read its objects.
+    Audience audience =
+        file instanceof LocalFile ? MetadataAudience.of(location, bytes) : Audience.EVERYONE;
     // After a lost answer, the file that is in the way is this call's own.
-    if (!file.create(Audience.EVERYONE, bytes) && !holds(bytes)) {
+    if (!file.create(audience, bytes) && !holds(bytes)) {
       throw new FileAlreadyExistsException(location);
     }
     for (Location folder : changed) {

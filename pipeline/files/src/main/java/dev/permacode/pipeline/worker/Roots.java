@@ -1,5 +1,7 @@
 package dev.permacode.pipeline.worker;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
 import dev.permacode.pipeline.dataset.TableStores;
@@ -7,6 +9,8 @@ import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,20 +18,32 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The folders and prefixes under which a worker takes the cluster's work. */
 public final class Roots {
   static final String A_BACKUP = "a backup";
 
+  private static final String A_NODES_FOLDER = "a node's folder";
+
   /** The entries that tell a folder which no job may touch. */
   private static final Map<String, String> SIGNS =
       Map.of(
           "data/identity",
-          "a node's folder",
+          A_NODES_FOLDER,
           "authority.key",
           "a cluster's keys",
           "permacode-backup",
           A_BACKUP);
+
+  /**
+   * The small files that tell a node's {@code data/} and {@code catalog/} under any name, as behind
+   * a link or a mount. Users' files may have these names too, so each has its magic.
+   */
+  private static final Map<String, String> OF_A_NODE =
+      Map.of("identity", "PRMC", "voters", "PCVOTER");
+
+  private static final int MOST_BYTES_OF_A_SIGN = 4096;
 
   /** A default witness has only entries. */
   private static final Pattern OF_A_WITNESS =
@@ -112,7 +128,15 @@ public final class Roots {
   /** A witness is told only by a listing, and has no secrets, so readers don't look for one. */
   static String whatIsKeptIn(Location folder, boolean toWrite) throws IOException {
     Set<String> candidates =
-        folder.mayHave(SIGNS.keySet().stream().map(Roots::entryOf).collect(Collectors.toSet()));
+        folder.mayHave(
+            Stream.concat(SIGNS.keySet().stream().map(Roots::entryOf), OF_A_NODE.keySet().stream())
+                .collect(Collectors.toSet()));
+    for (var sign : OF_A_NODE.entrySet()) {
+      if (candidates.contains(sign.getKey())
+          && hasMagic(folder.resolve(sign.getKey()), sign.getValue())) {
+        return A_NODES_FOLDER;
+      }
+    }
     for (var sign : SIGNS.entrySet()) {
       String entry = entryOf(sign.getKey());
       if (candidates.contains(entry)
@@ -124,6 +148,18 @@ public final class Roots {
     return toWrite && folder.names().stream().anyMatch(OF_A_WITNESS.asMatchPredicate())
         ? "a witness"
         : "";
+  }
+
+  private static boolean hasMagic(Location file, String magic) throws IOException {
+    Location.Status status = file.status();
+    if (status == null
+        || status.kind() != Location.Kind.FILE
+        || status.sizeBytes() > MOST_BYTES_OF_A_SIGN) {
+      return false;
+    }
+    try (InputStream in = Channels.newInputStream(file.open())) {
+      return new String(in.readNBytes(MOST_BYTES_OF_A_SIGN), ISO_8859_1).contains(magic);
+    }
   }
 
   private static String entryOf(String sign) {

@@ -1,11 +1,15 @@
 package dev.permacode.pipeline.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.security.Limits;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.pipeline.dataset.Part;
 import dev.permacode.pipeline.folders.input.Selection;
+import dev.permacode.records.Frame;
+import dev.permacode.records.NodeIdentity;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
@@ -14,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +67,31 @@ final class GuardTest {
     Path link = Files.createSymbolicLink(folder.resolve("link"), write("lake/a.txt"));
     assertThatThrownBy(guard("lake", Limits.NONE, 0).locate(link.toString())::delete)
         .hasMessageContaining("--root");
+  }
+
+  /** As when a node's {@code data/} and {@code catalog/} are links to another disk. */
+  @Test
+  void aNodesFoldersAreKnownUnderAnyName() throws Exception {
+    Guard guard = guard("lake", Limits.NONE, 0);
+    Map<String, byte[]> signs =
+        Map.of(
+            "strings/identity",
+            Frame.encode(NodeIdentity.class, new NodeIdentity(1, 0, FormatLevel.OLDEST)),
+            "log/voters",
+            "PCVOTER4....".getBytes(UTF_8));
+    for (var sign : signs.entrySet()) {
+      Path file = write("lake/" + sign.getKey());
+      String beside = file.resolveSibling("a.txt").toString();
+      assertThat(guard("lake", Limits.NONE, 0).locate(beside).status())
+          .as("A user's file")
+          .isNull();
+
+      Files.write(file, sign.getValue());
+
+      assertThatThrownBy(() -> guard.locate(beside)).hasMessageContaining("a node's folder");
+      assertThatThrownBy(() -> guard("lake", Limits.NONE, 0)).hasMessageContaining("No --root may");
+      Files.delete(file);
+    }
   }
 
   @Test

@@ -28,8 +28,8 @@ between its first and third leaves an upload that only a lifecycle rule removes.
 [The rule for output folders](output-folders.md) assumes that a completed upload can't be published again. On MinIO it can't: not after the file was replaced
 or deleted, and not by six publishers at once (`S3TrapsTest`, `StoreContractTest`). AWS is reported to answer 200 to a second completion
 ([MinIO issue 13318](https://github.com/minio/minio/issues/13318)), and to let a delete that came after an upload *began* win over it
-([boto3 issue 4476](https://github.com/boto/boto3/issues/4476)). So no entry deletes a name that it publishes. Still open on AWS: of two overlapping runs of `bitmap` or
-`export`, the later revision's file may lose to an upload that began later. The writer notices only if the sizes differ, and Permacode's readers refuse it by its checksum.
+([boto3 issue 4476](https://github.com/boto/boto3/issues/4476)). So no entry deletes a name that it publishes. Of two overlapping runs of `bitmap` or
+`export`, the later revision's file may lose to an upload that began later. [That run then fails](bugs/overlapping-uploads-on-aws.md).
 
 A store that ignores `If-None-Match` is found by sending a process's first such write twice. A key of its own for the probe would be left in listings by a kill.
 

@@ -30,7 +30,6 @@ From independent testers (models) and from reading. None has a script with a con
 - A witness whose every round takes over 1.5 s may block `create` and `resume`.
 - A `create` that is retried into a restored catalog can exit with 1.
 - `forget` of a deleted partition that was its own `--out` records nothing, so a retry brings it back. A run at revision 1 into a new subfolder of a restated folder is accepted. Each was seen once.
-- On AWS, the later of two overlapping runs of `bitmap` or `export` may [lose its file](../s3.md) to the other's upload. Our readers refuse that file, and other programs would not.
 - `restore --version` and then `resume --after` may retire codes that the rule lists as strays, so that `encode` fails.
 - A voter may fail to replay its log if an entry needs a sealed file that it has lost, and that the others have since deleted.
 

@@ -36,6 +36,11 @@ final class ObjectStore {
   /** False for a mount, which can't tell whether another machine has taken a name. */
   boolean isSafeToShare = true;
 
+  /**
+   * As AWS may: of two uploads to a key, it keeps the one that began later, whichever ends last.
+   */
+  boolean keepsUploadThatBeganLast;
+
   private final Map<String, Thread> unread = new ConcurrentHashMap<>();
 
   /** Tells apart two writes of the same bytes, as a time of change does. */
@@ -148,7 +153,11 @@ final class ObjectStore {
         throws IOException {
       ByteArrayOutputStream out = new ByteArrayOutputStream();
       contents.writeTo(out);
-      store.uploads.put(draft.toString(), out.toByteArray());
+      byte[] bytes = out.toByteArray();
+      if (store.keepsUploadThatBeganLast) {
+        var _ = store.serialOf(bytes);
+      }
+      store.uploads.put(draft.toString(), bytes);
       var _ = draft.create(audience, new byte[0]);
     }
 
@@ -158,7 +167,13 @@ final class ObjectStore {
       store.uploads.computeIfPresent(
           draft.toString(),
           (_, bytes) -> {
-            store.objects.put(key, bytes);
+            store.objects.merge(
+                key,
+                bytes,
+                (old, _) ->
+                    store.keepsUploadThatBeganLast && store.serialOf(old) > store.serialOf(bytes)
+                        ? old
+                        : bytes);
             return null;
           });
       draft.delete();

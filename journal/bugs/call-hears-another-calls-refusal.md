@@ -16,6 +16,6 @@
 
 **Fix.** The load is split, and its calls remember the lost try, so that no later failure says that nothing was committed. `JoinerLink` keeps a trouble for each call.
 
-**The rest of the kind.** Only `INVALID` failures are about rows, and those now reach a call only from a load that it had to itself. The gateway joins calls through the same classes, and the questions that it shares have no rows. The text of an exception that is a bug still goes to every call of its load.
+**The rest of the kind.** Only `INVALID` failures are about rows, and those now reach a call only from a load that it had to itself. The gateway joins calls through the same classes, and the questions that it shares have no rows. The text of an exception that is a bug also went to every call of its load, and could quote a value. Now they hear only its class and its place in the source (`AssignCallTest`, which failed without that).
 
 **Tests.** `GetOrAssignTest.soIsOneThatCouldNotWithdraw`, with a planted bug, and `JoinerTest.callsThatTimeOutTogetherEachHearOfTheirOwnTrouble`.

@@ -12,6 +12,7 @@ import dev.permacode.core.strings.Strings;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** One get-or-assign call that waits for its answer, in its own client or at a joiner. */
 final class AssignCall {
@@ -119,10 +120,23 @@ final class AssignCall {
         failure);
   }
 
-  /** Without a load's advice to run it again, since no caller has all of its rows. */
+  /**
+   * Without a load's advice to run it again, since no caller has all of its rows, and without a
+   * bug's own words, which may quote another caller's.
+   */
   static String reasonOf(Throwable failure) {
     Throwable first = firstCauseOf(failure);
-    return first instanceof PermacodeException known ? known.getMessage() : first + ".";
+    if (first instanceof PermacodeException known) {
+      return known.kind() == Kind.INTERNAL ? "A node met a bug. See its log." : known.getMessage();
+    }
+    return "The call met a bug, or was cut short: %s%s."
+        .formatted(
+            first.getClass().getName(),
+            Stream.of(first.getStackTrace())
+                .filter(frame -> frame.getClassName().startsWith("dev.permacode."))
+                .findFirst()
+                .map(frame -> " at " + frame)
+                .orElse(""));
   }
 
   /** What went wrong before the outcome became unknown. Any other failure is its own cause. */

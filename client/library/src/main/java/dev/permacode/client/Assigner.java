@@ -56,7 +56,7 @@ public final class Assigner {
     this.onInvalid = onInvalid;
     this.roomBytes = (int) Math.min(MOST_WAITING_BYTES, context.options().memoryBytes() / 4);
     this.room = new Permits(scheduler, roomBytes);
-    this.ownLoads = SharedLoads.inClient(scheduler, dictionary, reading, caller);
+    this.ownLoads = SharedLoads.inClient(scheduler, dictionary, reading);
     this.joiner =
         new JoinerLink(
             scheduler, dictionary, reading, caller.map(Identity::name).orElse(""), ownLoads::add);

@@ -53,7 +53,6 @@ public final class Joiner {
             context.scheduler(),
             new Dictionary(opened, null).onBehalfOf(Optional.of(caller)),
             terms.reading(),
-            caller,
             calls -> calls.forEach(Joiner::handBack));
   }
 

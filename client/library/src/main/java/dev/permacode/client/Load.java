@@ -94,10 +94,13 @@ public final class Load implements AutoCloseable {
     try {
       this.base =
           new Snapshot(
-              shardMap, lookups, participation.base, participation.values, options.reading());
+              shardMap,
+              lookups.onBehalfOf(caller),
+              participation.base,
+              participation.values,
+              options.reading());
       this.intake = base.newIntake(!committedBefore);
       if (intake.needsSpellings() && options.part() == 0) {
-        caller.ifPresent(base.surveyor::requireRightToSurvey);
         base.surveyor.survey().ifPresent(shardMap.context::ask);
       }
     } catch (RuntimeException | Error failure) {

@@ -6,7 +6,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CallRows;
-import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
@@ -54,7 +53,6 @@ final class SharedLoads {
   private final Scheduler scheduler;
   private final Dictionary dictionary;
   private final Reading reading;
-  private final Optional<Identity> caller;
   private final Batcher<AssignCall> lookups;
   private final SkippedLookups skipped;
   private final Batcher<Known> confirmations;
@@ -72,12 +70,10 @@ final class SharedLoads {
       Scheduler scheduler,
       Dictionary dictionary,
       Reading reading,
-      Optional<Identity> caller,
       @Nullable Consumer<List<AssignCall>> handBack) {
     this.scheduler = scheduler;
     this.dictionary = dictionary;
     this.reading = reading;
-    this.caller = caller;
     this.lookups = new Batcher<>(scheduler, LOOKUP_PACE, this::lookUpOrFail);
     this.skipped = new SkippedLookups(scheduler, this::lookUpLate);
     this.confirmations = new Batcher<>(scheduler, Duration.ZERO, this::confirm);
@@ -92,18 +88,16 @@ final class SharedLoads {
                 ::add;
   }
 
-  static SharedLoads inClient(
-      Scheduler scheduler, Dictionary dictionary, Reading reading, Optional<Identity> caller) {
-    return new SharedLoads(scheduler, dictionary, reading, caller, null);
+  static SharedLoads inClient(Scheduler scheduler, Dictionary dictionary, Reading reading) {
+    return new SharedLoads(scheduler, dictionary, reading, null);
   }
 
   static SharedLoads atJoiner(
       Scheduler scheduler,
       Dictionary dictionary,
       Reading reading,
-      Identity caller,
       Consumer<List<AssignCall>> handBack) {
-    return new SharedLoads(scheduler, dictionary, reading, Optional.of(caller), handBack);
+    return new SharedLoads(scheduler, dictionary, reading, handBack);
   }
 
   void add(List<AssignCall> calls) {
@@ -147,11 +141,7 @@ final class SharedLoads {
   }
 
   private Snapshot latest() {
-    Snapshot plain = dictionary.latest();
-    if (plain.rule().with(reading).kind() != plain.rule().kind()) {
-      caller.ifPresent(plain.surveyor::requireRightToSurvey);
-    }
-    return plain.reading(reading);
+    return dictionary.latest().reading(reading);
   }
 
   private void startAfresh(List<AssignCall> calls) {

@@ -105,12 +105,16 @@ public final class Snapshot {
 
   /**
    * For Permacode's own modules, which ask the cluster as nodes: the audit log has its decodes in
-   * the caller's name.
+   * the caller's name, and it surveys only if the caller may decode.
    */
   public Snapshot onBehalfOf(Optional<Identity> who) {
-    return who.map(
-            it -> new Snapshot(shardMap, lookups.onBehalfOf(it.name()), lineage, state(), own))
-        .orElse(this);
+    return who.isEmpty()
+        ? this
+        : new Snapshot(shardMap, lookups.onBehalfOf(who), lineage, state(), own);
+  }
+
+  Optional<Identity> caller() {
+    return lookups.caller();
   }
 
   /** For Permacode's own modules: see {@link Lookups#checkingName}. */

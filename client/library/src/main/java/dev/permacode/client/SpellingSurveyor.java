@@ -4,7 +4,6 @@ import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.RuleState;
-import dev.permacode.core.security.Identity;
 import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Ruling;
 import dev.permacode.core.values.Spelling;
@@ -92,12 +91,6 @@ final class SpellingSurveyor {
     }
   }
 
-  void requireRightToSurvey(Identity caller) {
-    if (surveyed(state) < snapshot.count()) {
-      caller.limits().requireDecoding();
-    }
-  }
-
   /** Finds the spellings of the strings that the catalog knows nothing about, if there are any. */
   Optional<CatalogRequest.Survey> survey() {
     RuleState before = state;
@@ -105,6 +98,8 @@ final class SpellingSurveyor {
     if (known >= snapshot.count()) {
       return Optional.empty();
     }
+    // The nodes see only the credential of a process that reads for others.
+    snapshot.caller().ifPresent(caller -> caller.limits().requireDecoding());
     AtomicReference<Spellings> all = new AtomicReference<>(Spellings.NONE);
     long endOfErased =
         snapshot.readFrom(

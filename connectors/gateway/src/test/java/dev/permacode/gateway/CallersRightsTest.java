@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,41 @@ final class CallersRightsTest {
   }
 
   @Test
+  void anEncodeSurveysOnlyWithItsCallersRightAndEverySurveyBearsItsName() throws Exception {
+    cli.run("create", "surveyed", "--replicas", 1, "--as", "bytes").succeeded();
+    credentials.issue(
+        "guest", Role.READ, new Limits(List.of(), true), List.of(), Duration.ofDays(1));
+    Files.write(
+        cli.folder().resolve("ids.txt"),
+        IntStream.range(0, 10_000).mapToObj(Integer::toString).toList());
+    cli.run("load", "surveyed", "ids.txt").succeeded();
+    String fields = "\"dictionary\": \"surveyed\", \"as\": \"integer\"";
+    byte[] body = ("{" + fields + ", \"values\": [\"7\"]}").getBytes(UTF_8);
+
+    assertThat(gateway.curl("encode", body, curlAs("guest")).out())
+        .contains("--no-decode")
+        .endsWith("403");
+    try (RawFlight flight = flightAs("guest")) {
+      byte[] encode = command("{\"op\": \"encode\", " + fields + "}");
+      assertThat(flight.call(List.of(encode, batch("7"))).getCode())
+          .isEqualTo(Status.Code.PERMISSION_DENIED);
+    }
+
+    assertThat(gateway.curl("encode", body, curlAs("read")).out()).endsWith("200");
+    assertThat(gateway.curl("load", body, curlAs("load")).out()).endsWith("200");
+    Callable<List<String>> decodes =
+        () ->
+            Files.readAllLines(cluster.folder().resolve("node-0.log")).stream()
+                .filter(line -> line.matches(".*action=decode.*dictionary=surveyed.*"))
+                .map(line -> line.replaceAll(".*(credential=.*) dictionary.*", "$1"))
+                .distinct()
+                .toList();
+    Cli.waitUntil(() -> decodes.call().size() > 1 || decodes.call().contains("credential=node"));
+    assertThat(decodes.call())
+        .containsExactlyInAnyOrder("credential=read via=node", "credential=load via=node");
+  }
+
+  @Test
   void aGatewaySaysWhenItsOwnCredentialHasExpired() throws Exception {
     credentials.issue("fading", Role.NODE, List.of(), Duration.ofSeconds(15));
     try (var process =
@@ -157,6 +194,7 @@ final class CallersRightsTest {
   @Test
   void aReadersSurveyStaysInTheGateway() throws Exception {
     cli.run("create", "bytes", "--replicas", 1, "--as", "bytes").succeeded();
+    List<String> surveys = nodesCounts("survey");
     assertThat(json("load", "load", "\"values\": [\"7\"]")).endsWith("200");
     String asInteger = "\"values\": [\"7\"], \"as\": \"integer\"";
     assertThat(json("read", "encode", asInteger)).contains("\"codes\":[1]");
@@ -172,7 +210,7 @@ final class CallersRightsTest {
 
     assertThat(json("load", "load", "\"values\": [\"008\"]")).endsWith("200");
     assertThat(json("read", "encode", asInteger)).endsWith("400");
-    assertThat(nodesCounts("survey")).isEmpty();
+    assertThat(nodesCounts("survey")).isEqualTo(surveys);
   }
 
   private static List<Object> curlAs(String name) {

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Deduplicator;
 import dev.permacode.core.strings.Keys;
@@ -44,7 +45,8 @@ public final class Lookups {
    * What its requests say of themselves, as in {@link NodeRequest.Decode} and {@link
    * NodeRequest.Encode}.
    */
-  private record Purpose(boolean isForAudit, String onBehalfOf, boolean isExport, String name) {}
+  private record Purpose(
+      boolean isForAudit, Optional<Identity> onBehalfOf, boolean isExport, String name) {}
 
   public Lookups(ShardMap shardMap, Router router, PageCache pages) {
     this.shardMap = shardMap;
@@ -52,7 +54,7 @@ public final class Lookups {
 
     this.codeMap = new CodeMap(shardMap, pages);
     this.imported = new ImportedCodes(shardMap, router, codeMap);
-    this.purpose = new Purpose(false, "", false, "");
+    this.purpose = new Purpose(false, Optional.empty(), false, "");
     this.usualStringBytes = new AtomicInteger();
   }
 
@@ -71,9 +73,15 @@ public final class Lookups {
     return new Lookups(this, new Purpose(true, purpose.onBehalfOf, purpose.isExport, purpose.name));
   }
 
-  public Lookups onBehalfOf(String credential) {
-    return new Lookups(
-        this, new Purpose(purpose.isForAudit, credential, purpose.isExport, purpose.name));
+  public Lookups onBehalfOf(Optional<Identity> who) {
+    return who.isEmpty()
+        ? this
+        : new Lookups(this, new Purpose(purpose.isForAudit, who, purpose.isExport, purpose.name));
+  }
+
+  /** Whom it reads for, if that is not the client itself. */
+  public Optional<Identity> caller() {
+    return purpose.onBehalfOf;
   }
 
   public Lookups forExport() {
@@ -405,7 +413,7 @@ public final class Lookups {
             counts,
             codes,
             purpose.isForAudit,
-            purpose.onBehalfOf,
+            purpose.onBehalfOf.map(Identity::name).orElse(""),
             purpose.isExport),
         (blocks, route) -> {
           int first = found.count();

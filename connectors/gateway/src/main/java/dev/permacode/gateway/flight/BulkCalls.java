@@ -75,7 +75,7 @@ public final class BulkCalls {
             end.awaitTurn(() -> turn.beginLoad(fields.requiredText("dictionary"), 0));
             yield () -> getOrAssign(fields.whole(Request.Assign::of), streams, caller, turn);
           }
-          case "encode" -> () -> encode(fields.whole(Request.Encode::of), streams);
+          case "encode" -> () -> encode(fields.whole(Request.Encode::of), streams, caller);
           case "decode" -> () -> decode(fields.whole(Request.Decode::of), streams, caller);
           default ->
               throw PermacodeException.invalid(
@@ -165,8 +165,8 @@ public final class BulkCalls {
     return values;
   }
 
-  private void encode(Request.Encode request, Streams streams) {
-    Snapshot snapshot = dictionaries.at(request);
+  private void encode(Request.Encode request, Streams streams, Optional<Identity> caller) {
+    Snapshot snapshot = dictionaries.at(request, caller);
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       rows.read(column(streams, BulkCalls::refuseCodes), encoder::newStream);

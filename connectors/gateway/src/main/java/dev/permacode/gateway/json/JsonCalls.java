@@ -117,7 +117,8 @@ public final class JsonCalls {
     if (request.reading().kind() == ValueKind.BYTES) {
       ((Turns.Turn) call.pass()).awaitLookup(values.count(), call.body().length);
     }
-    return dictionaries.encode(request, snapshot -> encode(request, values, snapshot));
+    return dictionaries.encode(
+        request, call.caller(), snapshot -> encode(request, values, snapshot));
   }
 
   private WebResponse encode(Request.Encode request, Strings values, Snapshot snapshot) {

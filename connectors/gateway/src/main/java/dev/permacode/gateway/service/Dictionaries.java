@@ -9,6 +9,7 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
+import dev.permacode.core.security.Identity;
 import dev.permacode.core.values.Reading;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -75,9 +76,9 @@ public final class Dictionaries {
   }
 
   /** An encode stores nothing in the cluster, since its caller may have no right to. */
-  public Snapshot at(Request.Encode encode) {
+  public Snapshot at(Request.Encode encode, Optional<Identity> caller) {
     String name = encode.pin().dictionary();
-    Snapshot version = at(encode.pin());
+    Snapshot version = at(encode.pin()).onBehalfOf(caller);
     Snapshot reading =
         version.readingPrivately(encode.reading(), surveyed.getOrDefault(name, version));
     if (reading.rule().kind() != version.rule().kind()) {
@@ -90,17 +91,18 @@ public final class Dictionaries {
    * Makes an encode that may be repeated. For a version that was read just now it doesn't ask the
    * catalog: the nodes check the name as they look the values up.
    */
-  public <T> T encode(Request.Encode encode, Function<Snapshot, T> lookUp) {
+  public <T> T encode(
+      Request.Encode encode, Optional<Identity> caller, Function<Snapshot, T> lookUp) {
     Request.Pin pin = encode.pin();
     if (pin.version().isEmpty()) {
-      return lookUp.apply(at(encode));
+      return lookUp.apply(at(encode, caller));
     }
     Pinned key = new Pinned(pin.dictionary(), pin.version().get(), encode.reading());
     Kept known = kept.get(key);
     if (known != null && !known.fresh.passed()) {
       try {
         pin.mark().ifPresent(given -> known.checkingName.checkMark(given, "the request"));
-        return lookUp.apply(known.checkingName);
+        return lookUp.apply(known.checkingName.onBehalfOf(caller));
       } catch (PermacodeException failure) {
         // Only these come after the name has been checked, or the time has been used up.
         if (failure.kind() == Kind.MISSING || failure.kind() == Kind.UNAVAILABLE) {
@@ -109,7 +111,7 @@ public final class Dictionaries {
       }
     }
     Deadline fresh = new Deadline(cluster.context().scheduler(), KEPT_FOR);
-    Snapshot version = at(encode);
+    Snapshot version = at(encode, caller);
     if (kept.size() >= MOST_KEPT) {
       kept.clear();
     }

@@ -114,7 +114,7 @@ final class StoredClusterTest extends StoredClusterBench {
       startAndKillWhen(cluster, () -> data.list((_, name) -> name.contains(".index")).length > 0);
       start(stored, cluster);
       try (Permacode client = Permacode.connect(cluster.address())) {
-        assertThat(client.status().formatLevel()).isEqualTo(FormatLevel.newest());
+        assertThat(client.status().formatLevel()).isEqualTo(FormatLevel.LAST_FULL_STOP);
         for (Answers answers : stored.answers()) {
           Dictionary dictionary = client.dictionary(answers.name());
           assertVersions(stored, dictionary, answers);

@@ -20,7 +20,7 @@ public final class FormatLevel {
 
   /** The highest that this release knows. */
   public static int newest() {
-    return 6;
+    return 7;
   }
 
   /** Refuses something that a later release made, under the name given. */

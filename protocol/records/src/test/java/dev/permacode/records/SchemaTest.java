@@ -115,7 +115,13 @@ class SchemaTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"format-2.schema", "format-3.schema", "format-4.schema", "format-5.schema"})
+      strings = {
+        "format-2.schema",
+        "format-3.schema",
+        "format-4.schema",
+        "format-5.schema",
+        "format-6.schema"
+      })
   void soHasEveryPartOfTheLaterFormats(String listing) throws IOException {
     assertThat(STORED.breaks(Files.readAllLines(Path.of("src/test/resources", listing)))).isEmpty();
   }

@@ -22,6 +22,7 @@ import dev.permacode.server.witness.WitnessInMemory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -167,6 +168,7 @@ class CatalogServiceTest {
         scheduler,
         new WitnessInMemory().open(),
         () -> 0,
+        _ -> Set.of(),
         _ -> {
           throw PermacodeException.unavailable("There is no leader.");
         });

@@ -6,6 +6,7 @@ import java.util.List;
 /** Bugs in erasures' lists, in leases, and in what a failed change is said to have done. */
 final class ErasurePlants {
   private static final String LEASES = "server.lease.Leases";
+  private static final String TOLD = "server.witness.ToldErasures";
 
   static final List<Plant> ALL =
       List.of(
@@ -64,11 +65,34 @@ final class ErasurePlants {
               "test StoppedDecodesTest aSlowWitnessIsNotTakenForOneWithNoLists",
               new Edit("server.leader.DecodeLeases", "isStopped || !votersVouch", "false")),
           new Plant(
-              "a lease from the witness passes over a lost list",
+              "a lease passes over a lost list",
               "test LostErasuresTest evenForANodeThatHearsNoLeader",
+              new Edit(TOLD, "lists.addAll(listing.lost(origin));", "")),
+          new Plant(
+              "a lease from the witness goes by a restore's own records alone",
+              "test WitnessLeasesTest aStandbyGoesByItsOriginalsRecord",
               new Edit(
                   "server.witness.Tidings",
-                  "lists.addAll(erasures.lost(own.getFirst().origin()));",
+                  "!ids.contains(it.dictionary())",
+                  "it.isDropped() || it.lastList() == 0")),
+          new Plant(
+              "a lease from the witness forgets what the node's catalog has noted",
+              "test WitnessLeasesTest aVoterGoesByTheListsThatItsOwnCatalogHasNoted",
+              new Edit(LEASES, "noted.apply(dictionary)", "Set.of()")),
+          new Plant(
+              "a list that only a catalog knows of is left out of the witness",
+              "test WitnessLeasesTest aLeaderTellsTheWitnessOfThemSoThatNoOtherCatalogIsNeeded",
+              new Edit(TOLD, "lists.addAll(listing.missed(origin));", "")),
+          new Plant(
+              "a restore decodes on a witness that never had its original",
+              "test WitnessLeasesTest aRestoreOnAnotherWitnessDecodesNothingUntilItsResume",
+              new Edit(TOLD, " && !it.isFreshRestore()", "")),
+          new Plant(
+              "a stopped dictionary's rename stays out of the witness",
+              "test WitnessLeasesTest aStoppedDictionarysOldNameEndsAtANodeThatHearsOnlyTheWitness",
+              new Edit(
+                  "server.leader.LeaseEnds",
+                  "names.mark(dictionary, office.consensus.identity());",
                   "")),
           new Plant(
               "one voter that has not restarted vouches for the catalog",
@@ -82,7 +106,9 @@ final class ErasurePlants {
               "a lacked list is forgotten once the witness has lost it",
               "test StoppedDecodesTest ifTheWitnessLosesTheListOnlyAnOperatorsWordBringsTheValueBack",
               new Edit(
-                  "server.leader.ListGaps", "lists.addAll(catalog.lackedLists(spec.id()));", "")),
+                  "server.leader.ListGaps",
+                  "noted = catalog.lackedLists(spec.id());",
+                  "noted = Set.of();")),
           new Plant(
               "an erased id in a spelling of its own gets a second code",
               "test LostErasuresTest anIdInASpellingOfItsOwnKeepsItsCodeIfAnotherHistoryErasedIt",

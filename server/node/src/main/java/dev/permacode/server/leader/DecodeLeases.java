@@ -12,6 +12,7 @@ import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.ErasureFiles;
+import dev.permacode.server.witness.ToldErasures;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,9 +100,11 @@ public final class DecodeLeases {
         holds = leftOf(sound.filter(_ -> hasJudged));
         whyNot = holds.isPositive() ? "" : UNREAD;
       }
-      if (whyNot.isEmpty() && isStopped) {
-        whyNot = whyUnknown(spec, listing).orElse("");
-      }
+      Optional<String> refusal =
+          whyNot.isEmpty() && (isStopped || gaps.isOnAnotherWitness(spec, listing))
+              ? whyUnknown(spec, listing)
+              : Optional.empty();
+      whyNot = refusal.orElse(whyNot);
       long erasure = catalog.lastErasure(dictionary);
       return new Lease(
           (whyNot.isEmpty() ? holds : RECENT).toMillis(),
@@ -110,7 +113,8 @@ public final class DecodeLeases {
           erasure,
           catalog.lineage(dictionary).eraOf(erasure),
           ListGaps.toArray(gaps.lacked(spec, listing)),
-          whyNot);
+          whyNot,
+          refusal.isPresent());
     }
   }
 
@@ -184,6 +188,8 @@ public final class DecodeLeases {
     synchronized (catalog) {
       if (!catalog.has(spec.id()) || catalog.state(spec.id()).hasNeverBeenWhole()) {
         return Optional.empty();
+      } else if (gaps.isOnAnotherWitness(spec, listing)) {
+        return Optional.of(ToldErasures.ORIGINAL_IS_UNKNOWN);
       } else if (!listing.lists(spec.origin()).containsAll(gaps.lacked(spec, listing))) {
         return Optional.of(
             "It lacks an erasure whose list the witness has lost, so any value may be an erased one. Put the list back into the witness's erasures/, or run 'permacode resume %s --erase-again' and repeat the erasure."

@@ -8,7 +8,6 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.records.Command;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.ErasureList;
-import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.legacy.DatedErasures;
 import dev.permacode.server.witness.ErasureFiles;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -99,38 +99,28 @@ public final class ErasureKeeper {
         spec, catalog, witness.otherHistories(true), listForARequest().marks(spec.origin()));
   }
 
-  /** Before a restore serves reads: notes the last list of each other copy. */
+  /** Before a restore serves reads: notes the lists that it lacks. */
   void noteListsOfOtherCopies(long dictionary) {
-    Set<Long> lists =
-        ListGaps.lastListsOf(
-            catalog.topology().layout(dictionary).spec(), witness.otherHistories(true));
-    watch
-        .last()
-        .ifPresent(
-            it ->
-                lists.addAll(
-                    it.listing().lost(catalog.topology().layout(dictionary).spec().origin())));
-    if (!catalog.lackedLists(dictionary).containsAll(lists)) {
-      office.propose(new Command.NoteLists(dictionary, ListGaps.toArray(lists), new long[0]));
-    }
+    noteLacked(
+        catalog.topology().layout(dictionary).spec(),
+        watch.last().map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY));
   }
 
-  /** Whether it is known to lack an erasure that no list in the witness can bring back. */
+  /** Before a resume: whether it lacks an erasure that no list in the witness can bring back. */
   boolean lacksUnlisted(DictionarySpec spec, boolean isFreshRestore) {
     ErasureFiles.Listing listing = listForARequest();
     if (!mayCommit(spec.id())) {
       // A resume follows, after which a leader that can't read the witness goes by the catalog.
       noteLacked(spec, listing);
     }
-    List<Reached> others = witness.otherHistories(isFreshRestore);
-    Set<Long> lacked = gaps.lacked(spec, listing);
-    if (isFreshRestore) {
-      lacked.addAll(ListGaps.lastListsOf(spec, others));
-      lacked.addAll(listing.lost(spec.origin()));
-      lacked.removeAll(catalog.erasureLists(spec.id()));
+    if (catalog.state(spec.id()).isUnresumedRestore()
+        && watch.last().filter(it -> !it.isTheClusters()).isPresent()
+        && files.exists()) {
+      // It counts only once the resume has adopted that witness, which no retry would do again.
+      files.waive(spec.origin(), spec.id(), ErasureFiles.UNKNOWN_LISTS);
     }
-    return !listing.lists(spec.origin()).containsAll(lacked)
-        || gaps.lacksDated(spec, others, listing);
+    return !listing.lists(spec.origin()).containsAll(gaps.lacked(spec, listing))
+        || gaps.lacksDated(spec, witness.otherHistories(isFreshRestore), listing);
   }
 
   /** After a resume: returns once its lists are settled, as far as they can be while it is held. */
@@ -145,18 +135,32 @@ public final class ErasureKeeper {
                   if (!look.isTheClusters()) {
                     throw witness.whyLoadsWait();
                   }
-                  Set<Long> lost = catalog.lackedLists(spec.id());
-                  lost.removeAll(look.listing().lists(spec.origin()));
-                  if (givesUpLostLists && !lost.isEmpty()) {
-                    office.propose(
-                        new Command.NoteLists(spec.id(), new long[0], ListGaps.toArray(lost)));
-                  }
-                  tend(spec, look.listing());
+                  tend(spec, waive(spec, look.listing(), givesUpLostLists));
                   witness.requireRecordOf(spec.id());
                   return true;
                 },
                 PermacodeException.unavailable(
                     "It is resumed, and its erasures are still being brought up to date.")));
+  }
+
+  /** Writes down what a resume has answered for, and returns a listing that has it. */
+  private ErasureFiles.Listing waive(
+      DictionarySpec spec, ErasureFiles.Listing listing, boolean givesUpLostLists) {
+    Set<Long> waived = new TreeSet<>();
+    if (givesUpLostLists) {
+      waived.addAll(catalog.lackedLists(spec.id()));
+      waived.addAll(gaps.lacked(spec, listing));
+      waived.removeAll(listing.lists(spec.origin()));
+    }
+    long[] lost = ListGaps.toArray(waived);
+    if (gaps.isOnAnotherWitness(spec, listing)) {
+      waived.add(ErasureFiles.UNKNOWN_LISTS);
+    }
+    waived.forEach(list -> files.waive(spec.origin(), spec.id(), list));
+    if (lost.length > 0) {
+      office.propose(new Command.NoteLists(spec.id(), new long[0], lost));
+    }
+    return waived.isEmpty() ? listing : watch.afresh().listing();
   }
 
   /** Runs for as long as the office is held. */
@@ -196,6 +200,7 @@ public final class ErasureKeeper {
       return !(mayCommit(spec.id())
               ? lacked.isEmpty()
               : catalog.lackedLists(spec.id()).containsAll(lacked))
+          || !gaps.unmarked(spec, listing).isEmpty()
           || (!catalog.state(spec.id()).isRestoring() && !gaps.isListed(spec, listing));
     }
   }
@@ -246,6 +251,8 @@ public final class ErasureKeeper {
   private void tend(DictionarySpec spec, ErasureFiles.Listing listing) {
     long dictionary = spec.id();
     Set<Long> lacked = noteLacked(spec, listing);
+    // For the nodes that have no catalog, and hear no leader.
+    gaps.unmarked(spec, listing).forEach(id -> files.markMissed(spec.origin(), id));
     if (!catalog.state(dictionary).isRestoring()) {
       writeLists(spec, listing);
     }

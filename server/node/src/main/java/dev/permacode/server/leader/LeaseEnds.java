@@ -11,6 +11,8 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.server.witness.LeaseNotes;
+import dev.permacode.server.witness.UnrecordedNames;
+import dev.permacode.server.witness.Witness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,6 +37,7 @@ final class LeaseEnds {
 
   private final Office office;
   private final LeaseNotes notes;
+  private final UnrecordedNames names;
   private final SharedWork<Boolean> endings;
 
   /** The dictionaries of which an earlier leader may have granted leases, even dropped ones. */
@@ -45,9 +48,10 @@ final class LeaseEnds {
   /** The oldest first. */
   private final SequencedMap<CatalogRequest.RenewLease, Deadline> granted = new LinkedHashMap<>();
 
-  LeaseEnds(Office office, LeaseNotes notes) {
+  LeaseEnds(Office office, Witness witness) {
     this.office = office;
-    this.notes = notes;
+    this.notes = witness.leaseNotes(office.scheduler);
+    this.names = new UnrecordedNames(witness, office.catalog);
     this.endings = new SharedWork<>(office.scheduler);
     Topology topology = office.catalog.topology();
     this.inherited =
@@ -87,6 +91,7 @@ final class LeaseEnds {
   }
 
   private boolean end(long dictionary) {
+    names.mark(dictionary, office.consensus.identity());
     Deadline allAreOver = new Deadline(office.scheduler, Lease.LONGEST);
     Map<Long, Deadline> grants = grantsOf(dictionary);
     Signal news = new Signal(office.scheduler);

@@ -3,14 +3,15 @@ package dev.permacode.server.leader;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.DictionaryState;
 import dev.permacode.server.legacy.DatedErasures;
 import dev.permacode.server.witness.ErasureFiles;
+import dev.permacode.server.witness.ToldErasures;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Which of a dictionary's erasures only the witness has, and which only the catalog. */
 final class ListGaps {
@@ -24,24 +25,45 @@ final class ListGaps {
 
   /** The lists that the catalog lacks. */
   Set<Long> lacked(DictionarySpec spec, ErasureFiles.Listing listing) {
-    Set<Long> lists = listing.lists(spec.origin());
     synchronized (catalog) {
-      lists.addAll(catalog.lackedLists(spec.id()));
-      if (catalog.state(spec.id()).isStopped()) {
-        lists.addAll(lastListsOf(spec, witness.otherHistories(false)));
-        lists.addAll(listing.lost(spec.origin()));
+      Set<Long> noted = catalog.lackedLists(spec.id());
+      Set<Long> lists = told(spec, listing).listsOf(spec.id(), spec.origin(), noted);
+      DictionaryState state = catalog.state(spec.id());
+      if (!state.isStopped() && !state.isUnresumedRestore()) {
+        // Its resume has answered for the lost lists, even if an earlier release wrote no waiver.
+        Set<Long> present = listing.lists(spec.origin());
+        lists.removeIf(id -> !present.contains(id) && !noted.contains(id));
       }
       lists.removeAll(catalog.erasureLists(spec.id()));
+      return lists;
     }
+  }
+
+  /** Those among them that the witness tells nothing of, so that only a catalog knows of them. */
+  Set<Long> unmarked(DictionarySpec spec, ErasureFiles.Listing listing) {
+    Set<Long> lists = lacked(spec, listing);
+    lists.removeAll(
+        new ToldErasures(listing, List.of()).listsOf(spec.id(), spec.origin(), Set.of()));
     return lists;
   }
 
-  /** The witness's entries name these, even if it has lost the lists themselves. */
-  static Set<Long> lastListsOf(DictionarySpec spec, List<Reached> histories) {
-    return histories.stream()
-        .filter(it -> it.origin() == spec.origin() && it.lastList() != 0)
-        .map(Reached::lastList)
-        .collect(Collectors.toCollection(TreeSet::new));
+  /** Whether it is a restore that is not resumed, on another witness than its original's. */
+  boolean isOnAnotherWitness(DictionarySpec spec, ErasureFiles.Listing listing) {
+    synchronized (catalog) {
+      return catalog.state(spec.id()).isUnresumedRestore()
+          && catalog.topology().twinOf(spec).isEmpty()
+          && !told(spec, listing).knowsOriginalOf(spec.id(), spec.origin());
+    }
+  }
+
+  /** With the catalog's drops, which the last round may have come too early for. */
+  private ToldErasures told(DictionarySpec spec, ErasureFiles.Listing listing) {
+    Stream<Reached> dropped =
+        catalog.topology().dropped().stream()
+            .filter(it -> it.origin() == spec.origin())
+            .flatMap(it -> catalog.lastOfDropped(it.dictionary()).stream());
+    return new ToldErasures(
+        listing, Stream.concat(witness.otherHistories(true).stream(), dropped).toList());
   }
 
   boolean lacksDated(DictionarySpec spec, List<Reached> others, ErasureFiles.Listing listing) {

@@ -15,12 +15,13 @@ import dev.permacode.server.witness.Tidings;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -63,6 +64,7 @@ public final class Leases {
   private final long process;
 
   private final LongSupplier cluster;
+  private final LongFunction<Set<Long>> noted;
   private final Asking leader;
   private final Signal news;
   private final Map<Long, Holder> holders = new ConcurrentHashMap<>();
@@ -70,8 +72,17 @@ public final class Leases {
   private volatile @Nullable Reading lastReading;
   private volatile boolean leaderIsSilent;
 
-  /** {@code cluster} is as in {@link Tidings#read}. */
-  public Leases(Scheduler scheduler, Witness witness, LongSupplier cluster, Asking leader) {
+  /**
+   * @param cluster as in {@link Tidings#read}
+   * @param noted the lists that this node's own catalog knows a dictionary to lack
+   */
+  public Leases(
+      Scheduler scheduler,
+      Witness witness,
+      LongSupplier cluster,
+      LongFunction<Set<Long>> noted,
+      Asking leader) {
+    this.noted = noted;
     this.scheduler = scheduler;
     this.witness = witness;
     this.files = witness.files();
@@ -136,7 +147,7 @@ public final class Leases {
       scheduler.await(readWitness(), PATIENCE);
     }
     return readingWithin(Lease.LONGEST)
-        .filter(it -> dictionaries.anyMatch(id -> it.tidings().leaseOf(id).isPresent()))
+        .filter(it -> dictionaries.anyMatch(id -> it.tidings().leaseOf(id, Set.of()).isPresent()))
         .isPresent();
   }
 
@@ -174,8 +185,10 @@ public final class Leases {
     private volatile @Nullable Granted fresh;
 
     private @Nullable Granted byLeader;
-    private @Nullable Granted byWitness;
-    private @Nullable Reading lastSeen;
+
+    /** The last reading that knew the dictionary. */
+    private @Nullable Reading vouching;
+
     private long notBeforeNanos = scheduler.nanoTime();
     private CompletableFuture<?> asking = DONE;
     private CompletableFuture<?> renewal = DONE;
@@ -223,34 +236,52 @@ public final class Leases {
       return hopeless.passed() ? renewal : DONE;
     }
 
-    /** The one that was asked for last, of those that still hold. */
+    /**
+     * The leader's, unless that is nearly over and the witness's is newer. Whichever it is, it has
+     * what the leader last told of, which the witness may have lost.
+     */
     private synchronized Optional<Granted> current() {
-      takeInReading();
-      return Stream.concat(Stream.ofNullable(byLeader), Stream.ofNullable(byWitness))
-          .filter(it -> it.askedAtNanos() - notBeforeNanos >= 0 && left(it).isPositive())
-          .reduce(
-              (leaders, witnesses) ->
-                  left(leaders).compareTo(RENEW_WHEN_LEFT) > 0
-                          || leaders.askedAtNanos() - witnesses.askedAtNanos() >= 0
-                      ? leaders
-                      : witnesses);
+      Granted told = byLeader;
+      Optional<Granted> leaders = Optional.ofNullable(told).filter(this::holds);
+      if (leaders.filter(it -> left(it).compareTo(RENEW_WHEN_LEFT) > 0).isPresent()) {
+        return leaders;
+      }
+      return byWitness()
+          .filter(
+              read -> leaders.stream().allMatch(it -> read.askedAtNanos() - it.askedAtNanos() > 0))
+          .map(
+              read ->
+                  told == null
+                      ? read
+                      : new Granted(read.lease().addedTo(told.lease()), read.askedAtNanos()))
+          .or(() -> leaders);
+    }
+
+    private Optional<Granted> byWitness() {
+      for (Reading read :
+          Stream.concat(Stream.ofNullable(lastReading), Stream.ofNullable(vouching)).toList()) {
+        Optional<Lease> lease = leaseFrom(read);
+        if (lease.isPresent()) {
+          vouching = read;
+          return Optional.of(new Granted(lease.get(), read.startNanos())).filter(this::holds);
+        }
+      }
+      return Optional.empty();
+    }
+
+    private Optional<Lease> leaseFrom(Reading read) {
+      return scheduler.since(read.startNanos()).compareTo(Lease.LONGEST) < 0
+          ? read.tidings().leaseOf(dictionary, noted.apply(dictionary))
+          : Optional.empty();
+    }
+
+    private boolean holds(Granted granted) {
+      return granted.askedAtNanos() - notBeforeNanos >= 0 && left(granted).isPositive();
     }
 
     private Duration left(Granted granted) {
       return Duration.ofMillis(granted.lease().millis())
           .minus(scheduler.since(granted.askedAtNanos()));
-    }
-
-    /** The leader may have known of lists and of a rename that the witness lacks. */
-    private void takeInReading() {
-      Reading read = lastReading;
-      if (read != null && !read.equals(lastSeen)) {
-        lastSeen = read;
-        read.tidings()
-            .leaseOf(dictionary)
-            .map(it -> byLeader == null ? it : withWhatWasTold(it, byLeader.lease()))
-            .ifPresent(it -> byWitness = new Granted(it, read.startNanos()));
-      }
     }
 
     private boolean renew(long startNanos) {
@@ -299,18 +330,5 @@ public final class Leases {
       }
       return true;
     }
-  }
-
-  private static Lease withWhatWasTold(Lease read, Lease told) {
-    return new Lease(
-        read.millis(),
-        Math.max(read.renames(), told.renames()),
-        read.isDropped() || told.isDropped(),
-        read.erasure(),
-        0,
-        LongStream.concat(Arrays.stream(read.lists()), Arrays.stream(told.lists()))
-            .distinct()
-            .toArray(),
-        "");
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.server.witness;
 
+import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.ErasureList;
@@ -13,25 +14,43 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The witness's folder of erasures. ORIGIN-ID.erased is an {@link ErasureList} of the dictionary
- * with that origin, and of every copy of it. The empty ORIGIN-ID.listed is a mark of {@link
- * dev.permacode.server.legacy.DatedErasures}. The empty ORIGIN-ID.lost tells of a list that could
- * not be written again. No file is ever changed or deleted. Thread-safe.
+ * The witness's folder of erasures. Each file is named ORIGIN-ID, and speaks of every copy of the
+ * dictionary with that origin. A file ending in .erased is an {@link ErasureList}, and the others
+ * are empty. No file is ever changed or deleted. Thread-safe.
  */
 public final class ErasureFiles {
+  /** In a waiver, it stands for whatever lists another witness has. */
+  public static final long UNKNOWN_LISTS = 0;
+
   private static final String LIST = ".erased";
+
+  /** See {@link dev.permacode.server.legacy.DatedErasures}. */
   private static final String MARK = ".listed";
+
+  /** A copy that has the erasure could not write its list again. */
   private static final String LOST = ".lost";
+
+  /** A copy that lacks the erasure has heard of its list, and did not find it here. */
+  private static final String MISSED = ".missed";
+
+  /** An operator has let one copy go on without one list. */
+  private static final String WAIVED = ".waived";
+
+  /** See {@link UnrecordedNames}. */
+  private static final String RENAMED = ".renamed";
+
   private static final Pattern NAME =
-      Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.(erased|listed|lost)");
+      Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.(erased|listed|lost|missed|waived|renamed)");
 
   /** The names that the folder had throughout one call. */
   public static final class Listing {
     public static final Listing EMPTY = new Listing(Set.of());
 
+    private final Set<String> names;
     private final Map<Long, List<String>> byOrigin;
 
     private Listing(Set<String> names) {
+      this.names = names;
       this.byOrigin =
           names.stream()
               .filter(NAME.asMatchPredicate())
@@ -48,6 +67,18 @@ public final class ErasureFiles {
 
     public Set<Long> lost(long origin) {
       return ids(origin, LOST);
+    }
+
+    public Set<Long> missed(long origin) {
+      return ids(origin, MISSED);
+    }
+
+    public boolean isWaived(long origin, long dictionary, long list) {
+      return names.contains(name(origin, Digests.fold(dictionary, list), WAIVED));
+    }
+
+    boolean isMarkedAsRenamed(long origin, long id) {
+      return names.contains(name(origin, id, RENAMED));
     }
 
     private Set<Long> ids(long origin, String ending) {
@@ -68,6 +99,13 @@ public final class ErasureFiles {
 
   private static String name(long origin, long id, String ending) {
     return "%016x-%016x%s".formatted(origin, id, ending);
+  }
+
+  /**
+   * A write must not make the folder of a witness that has gone, which would pass for a new one.
+   */
+  public boolean exists() {
+    return witness.exists();
   }
 
   public Listing list() {
@@ -110,5 +148,17 @@ public final class ErasureFiles {
 
   public void mark(long origin, long id) {
     folder.create(name(origin, id, MARK), new byte[0]);
+  }
+
+  public void markMissed(long origin, long id) {
+    folder.create(name(origin, id, MISSED), new byte[0]);
+  }
+
+  public void waive(long origin, long dictionary, long list) {
+    folder.create(name(origin, Digests.fold(dictionary, list), WAIVED), new byte[0]);
+  }
+
+  void markAsRenamed(long origin, long id) {
+    folder.create(name(origin, id, RENAMED), new byte[0]);
   }
 }

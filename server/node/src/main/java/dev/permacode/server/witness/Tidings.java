@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a node that hears no leader has read in the witness. It can't tell a cut from an outage, in
@@ -16,9 +17,9 @@ import java.util.stream.Collectors;
  */
 public final class Tidings {
   private final List<Reached> records;
-  private final ErasureFiles.Listing erasures;
+  private final ToldErasures erasures;
 
-  private Tidings(List<Reached> records, ErasureFiles.Listing erasures) {
+  private Tidings(List<Reached> records, ToldErasures erasures) {
     this.records = records;
     this.erasures = erasures;
   }
@@ -31,10 +32,18 @@ public final class Tidings {
   public static Tidings read(WitnessFiles files, ErasureFiles erasures, long cluster) {
     ErasureFiles.Listing lists = erasures.list();
     WitnessFiles.Contents all = files.read(cluster, 0);
-    Map<String, WitnessEntry> entries =
-        all.entries().isEmpty() && !all.hasHadARecord()
-            ? files.readStrangers(all).entries()
-            : all.entries();
+    Map<String, WitnessEntry> strangers = files.readStrangers(all).entries();
+    List<Reached> own =
+        newestIn(all.entries().isEmpty() && !all.hasHadARecord() ? strangers : all.entries());
+    // Another cluster's record of the same id is of a history that this one was moved from.
+    Set<Long> ids = own.stream().map(Reached::dictionary).collect(Collectors.toSet());
+    Stream<Reached> others =
+        WitnessFiles.reachedIn(strangers.values()).stream()
+            .filter(it -> !ids.contains(it.dictionary()));
+    return new Tidings(own, new ToldErasures(lists, Stream.concat(own.stream(), others).toList()));
+  }
+
+  private static List<Reached> newestIn(Map<String, WitnessEntry> entries) {
     List<Reached> records = new ArrayList<>();
     for (WitnessEntry entry : entries.values()) {
       Set<Long> present =
@@ -42,19 +51,25 @@ public final class Tidings {
       records.addAll(entry.dictionaries());
       entry.lost().stream().filter(it -> !present.contains(it.dictionary())).forEach(records::add);
     }
-    return new Tidings(records, lists);
+    return records;
   }
 
-  /** None if it doesn't know the dictionary: an empty or unmounted witness proves nothing. */
-  public Optional<Lease> leaseOf(long dictionary) {
-    List<Reached> own = records.stream().filter(it -> it.dictionary() == dictionary).toList();
-    if (own.isEmpty()) {
+  List<Reached> recordsOf(long dictionary) {
+    return records.stream().filter(it -> it.dictionary() == dictionary).toList();
+  }
+
+  /**
+   * None if it doesn't know the dictionary: an empty or unmounted witness proves nothing.
+   *
+   * @param noted the lists that the node's own catalog knows it to lack
+   */
+  public Optional<Lease> leaseOf(long dictionary, Set<Long> noted) {
+    List<Reached> own = recordsOf(dictionary);
+    ErasureFiles.Listing listing = erasures.listing();
+    if (own.isEmpty() || own.stream().anyMatch(it -> UnrecordedNames.mayBeDropped(it, listing))) {
       return Optional.empty();
     }
-    Set<Long> lists = erasures.lists(own.getFirst().origin());
-    // A node can't read these, and so decodes only if its own history has them.
-    lists.addAll(erasures.lost(own.getFirst().origin()));
-    own.stream().map(Reached::lastList).filter(id -> id != 0).forEach(lists::add);
+    long origin = own.getFirst().origin();
     // Format 5 wrote no list, so the node must have that very version.
     long datedErasure =
         own.stream()
@@ -65,11 +80,12 @@ public final class Tidings {
     return Optional.of(
         new Lease(
             Lease.LONGEST.toMillis(),
-            own.stream().mapToInt(Reached::renames).max().orElseThrow(),
+            own.stream().mapToInt(it -> UnrecordedNames.renamesOf(it, listing)).max().orElseThrow(),
             own.stream().anyMatch(Reached::isDropped),
             datedErasure,
             0,
-            lists.stream().mapToLong(id -> id).toArray(),
-            ""));
+            erasures.listsOf(dictionary, origin, noted).stream().mapToLong(id -> id).toArray(),
+            erasures.knowsOriginalOf(dictionary, origin) ? "" : ToldErasures.ORIGINAL_IS_UNKNOWN,
+            false));
   }
 }

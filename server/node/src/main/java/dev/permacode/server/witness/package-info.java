@@ -5,6 +5,6 @@
  *
  * <p>{@link WitnessFiles} has the layout, and {@link Standing} holds a catalog against them. {@link
  * ErasureFiles} has the lists of erasures, which stand apart from those. {@link Tidings} is what a
- * node reads when it hears no leader.
+ * node reads when it hears no leader, and {@link ToldErasures} says what any copy must hide.
  */
 package dev.permacode.server.witness;

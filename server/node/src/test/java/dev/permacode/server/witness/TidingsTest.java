@@ -10,6 +10,7 @@ import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.records.WitnessRecord;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TidingsTest {
@@ -44,10 +45,12 @@ class TidingsTest {
         .replaceWith(
             WitnessRecord.BLANK.confirming(entry, new StoredPosition(1, 1), 1),
             new SystemScheduler());
-    assertThat(Tidings.read(files, witness.erasures(), MOVED).leaseOf(DICTIONARY)).isPresent();
+    assertThat(Tidings.read(files, witness.erasures(), MOVED).leaseOf(DICTIONARY, Set.of()))
+        .isPresent();
 
     files.label(MOVED, 3);
 
-    assertThat(Tidings.read(files, witness.erasures(), MOVED).leaseOf(DICTIONARY)).isEmpty();
+    assertThat(Tidings.read(files, witness.erasures(), MOVED).leaseOf(DICTIONARY, Set.of()))
+        .isEmpty();
   }
 }

@@ -47,12 +47,13 @@ final class BackupsTest extends Workbench {
     try (TestCluster next = TestCluster.of(1)) {
       cli = next.cli(folder);
       assertThat(run("restore", "--from", "b").succeeded().out()).contains("replicas: 1");
-      run("decode", "load-1", "--out", "back").succeeded();
-      assertThat(lines("back/load-1.txt")).isEqualTo(first);
+      assertThat(cli.run("status").out()).contains("decodes nothing");
       run("verify").succeeded();
       run("load", "load-3.txt").failed(1, "restored", "permacode resume");
 
       run("resume", "--after", model.size()).succeeded();
+      run("decode", "load-1", "--out", "back").succeeded();
+      assertThat(lines("back/load-1.txt")).isEqualTo(first);
       run("load", write("next.txt", List.of("late", first.getFirst())), "--out", "tuesday")
           .succeeded();
       assertThat(lines("tuesday/next.txt"))
@@ -89,6 +90,7 @@ final class BackupsTest extends Workbench {
     try (TestCluster second = TestCluster.of(3)) {
       cli = second.cli(folder);
       run("restore", "--from", "b", "--version", 1).succeeded();
+      cli.with("XDG_STATE_HOME", folder.resolve("unseen")).run("resume", dictionary).succeeded();
       assertThat(run("decode", write("codes.txt", "1\n2\n"), "--out", "-").succeeded().out())
           .isEqualTo("\nbob\n");
       run("drop", "--confirm", dictionary).succeeded();

@@ -54,7 +54,8 @@ final class EarlierErasuresTest extends StoredClusterBench {
     try (TestCluster cluster = TestCluster.of(1, "--witness", witness)) {
       Cli cli = cliOf(cluster);
       cli.run("restore", "d", "--from", "after", "--replicas", 1).succeeded();
-      awaitACleanStatus(cli);
+      // It would have this problem for as long as a list is yet to be written.
+      Cli.waitUntil(() -> !cli.run("status").out().contains("lacks the lists"));
       assertThat(filesNamed(witness, ".*erased")).isEmpty();
 
       cli.run("resume", "d").succeeded();

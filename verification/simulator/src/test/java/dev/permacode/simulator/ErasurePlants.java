@@ -69,12 +69,12 @@ final class ErasurePlants {
               "test LostErasuresTest evenForANodeThatHearsNoLeader",
               new Edit(TOLD, "lists.addAll(listing.lost(origin));", "")),
           new Plant(
-              "a lease from the witness goes by a restore's own records alone",
+              "a lease goes by a restore's own records alone",
               "test WitnessLeasesTest aStandbyGoesByItsOriginalsRecord",
               new Edit(
-                  "server.witness.Tidings",
-                  "!ids.contains(it.dictionary())",
-                  "it.isDropped() || it.lastList() == 0")),
+                  TOLD,
+                  "lastListsOf(origin).map(Reached::lastList).forEach(lists::add); lists.removeIf",
+                  "lists.removeIf")),
           new Plant(
               "a lease from the witness forgets what the node's catalog has noted",
               "test WitnessLeasesTest aVoterGoesByTheListsThatItsOwnCatalogHasNoted",

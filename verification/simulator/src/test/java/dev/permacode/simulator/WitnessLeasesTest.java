@@ -134,9 +134,17 @@ class WitnessLeasesTest extends OperatedCluster {
     assertThat(call(WitnessLeasesTest::decodeAnn).isNull(0)).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStoppedDictionarysOldNameEndsAtANodeThatHearsOnlyTheWitness(boolean isDropped) {
+  @Test
+  void aStoppedDictionarysOldNameEndsAtANodeThatHearsOnlyTheWitness() {
+    changeAStoppedName(false);
+  }
+
+  @Test
+  void soDoesItAfterADrop() {
+    changeAStoppedName(true);
+  }
+
+  private void changeAStoppedName(boolean isDropped) {
     StaleNode story = new StaleNode(1);
     List<Drive.Image> old = story.scene.copyDisks();
     story.run(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(5)));

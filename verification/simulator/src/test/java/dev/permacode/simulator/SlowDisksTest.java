@@ -13,7 +13,6 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,14 +42,8 @@ class SlowDisksTest extends SlowHours {
     return IntStream.rangeClosed(Integer.getInteger("seed", 1), Integer.getInteger("seed", 20));
   }
 
-  /** Its writer never hears of the commit, and resends until its timeout. */
-  private static final int SEED_OF_THE_LATE_RESEND = 20;
-
-  private final int seed;
-
   SlowDisksTest(int seed) {
     super(seed);
-    this.seed = seed;
   }
 
   @Test
@@ -146,13 +139,6 @@ class SlowDisksTest extends SlowHours {
     CompletableFuture<LoadResult> commit = writer.start(_ -> load.commit());
     scene.world.runUntil(commit::isDone, Scene.LIMIT.multipliedBy(10));
 
-    if (seed == SEED_OF_THE_LATE_RESEND) {
-      scene.cluster.hosts().forEach(host -> host.drive().slowBy(1));
-      assertThat(writer.<String>call(it -> it.dictionary("ids").versions().getLast().loadId()))
-          .isEqualTo(load.id());
-      KnownIssue.expectFailure(
-          "resend-outlives-its-commit", () -> assertThat(commit).isCompleted());
-    }
     assertThat(commit).isCompleted();
     assertThat(scene.since(start)).as("the rebase is long").isGreaterThan(Scene.LIMIT.dividedBy(2));
   }

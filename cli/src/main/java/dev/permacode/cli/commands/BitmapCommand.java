@@ -63,16 +63,8 @@ final class BitmapCommand extends CountingCommand {
   @Option(
       names = "--since",
       paramLabel = "TIME",
-      description =
-          "For an iceberg:// table: keep the bitmaps from before this, such as 20d, or all.")
+      description = "For an iceberg:// table: let older bitmaps only gain. Such as 20d, or all.")
   @Nullable String since;
-
-  @Option(
-      names = "--empty",
-      paramLabel = "PARTITION",
-      description =
-          "Let this partition of an iceberg:// table lose all of its bitmaps. Repeatable.")
-  List<String> mayEmpty = new ArrayList<>();
 
   @Mixin final TableOptions tables = new TableOptions();
   @Mixin final FramingOptions framing = new FramingOptions();
@@ -88,7 +80,7 @@ final class BitmapCommand extends CountingCommand {
       tables.checkUsage(paths);
       UsageException.check(
           since != null,
-          "Say with --since how far back the bitmaps may change, such as 20d, or all. It must be well within the source's retention, or older bitmaps would lose their rows with it.");
+          "Say with --since how far back deletes may reach the bitmaps, such as 20d. It must be well within the source's retention.");
       table = true;
     } else {
       tables.checkUnused(since != null);
@@ -116,7 +108,6 @@ final class BitmapCommand extends CountingCommand {
           onWorkers.isGiven ? cluster.connect(cluster.clientOptions()) : null) {
         new TableCommands(tables, memory, printer, output)
             .since(since)
-            .mayEmpty(mayEmpty)
             .assumeSame(assumeSame)
             .onWorkersOf(permacode)
             .makeBitmaps(paths.getFirst(), column, by, options, merging);

@@ -22,7 +22,7 @@ abstract class CodingCommand extends FileCommand {
       names = "--since",
       paramLabel = "TIME",
       description =
-          "Leave a table's partitions before this alone, such as 20d or 2026-01-31. Default: all.")
+          "Let a table's partitions before this only gain rows, such as 20d or 2026-01-31.")
   @Nullable String since;
 
   @Override

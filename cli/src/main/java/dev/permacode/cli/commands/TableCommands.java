@@ -97,8 +97,7 @@ final class TableCommands {
   private final MemoryOptions memory;
   private final Printer printer;
   private final TableName target;
-  private Since since = Since.ALL;
-  private Set<String> mayEmpty = Set.of();
+  private Since since = Since.UNSAID;
   private boolean assumeSame;
   private boolean allowsMisses;
   private boolean dryRun;
@@ -112,12 +111,7 @@ final class TableCommands {
   }
 
   TableCommands since(@Nullable String text) {
-    since = text == null ? Since.ALL : Since.parse(text);
-    return this;
-  }
-
-  TableCommands mayEmpty(List<String> partitions) {
-    mayEmpty = Set.copyOf(partitions);
+    since = text == null ? Since.UNSAID : Since.parse(text);
     return this;
   }
 
@@ -255,7 +249,7 @@ final class TableCommands {
               catalogs,
               target,
               since,
-              new Mirror.Options(stepBytes, options.rebuild, mayEmpty),
+              new Mirror.Options(stepBytes, options.rebuild, Set.copyOf(options.restate)),
               assumeSame,
               allowsMisses,
               memory.pipeline(),
@@ -285,10 +279,20 @@ final class TableCommands {
                     counted(table.filesMade(), "file"),
                     table.filesRemoved(),
                     seconds);
+    List<String> kept =
+        table.partitionsKept() == 0
+            ? List.of()
+            : List.of(
+                "Kept files that are not from that snapshot in %s."
+                    .formatted(counted(table.partitionsKept(), "older partition")));
     printer.print(
         new Report(table, round.counts.json, seconds, round.counts.phases, dryRun),
-        Stream.concat(round.counts.lines.stream(), Stream.of(outcome))
+        Stream.of(round.counts.lines, List.of(outcome), kept)
+            .flatMap(List::stream)
             .collect(Collectors.joining("\n")));
+    for (String warning : table.warnings()) {
+      invocation.caller().messages().println("permacode: " + Terminal.message(warning));
+    }
     if (table.filesOfOthers() > 0) {
       invocation
           .caller()

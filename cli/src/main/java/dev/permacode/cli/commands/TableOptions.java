@@ -4,6 +4,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Locations;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -49,7 +50,13 @@ final class TableOptions {
 
   private static final Set<String> ONLY_FOR_TABLES =
       Set.of(
-          "--empty", "--every", "--follow", "--insecure", "--metrics", "--rebuild", "--step-size");
+          "--every",
+          "--follow",
+          "--insecure",
+          "--metrics",
+          "--rebuild",
+          "--restate",
+          "--step-size");
 
   @Mixin final CatalogsOption catalogs = new CatalogsOption();
 
@@ -57,6 +64,13 @@ final class TableOptions {
       names = "--rebuild",
       description = "Allow undoing others' changes to a table, and replacing its lost codes.")
   boolean rebuild;
+
+  @Option(
+      names = {"--restate", "--empty"},
+      paramLabel = "PARTITION",
+      description =
+          "Make this partition of a table match its source, whatever it loses. Repeatable.")
+  List<String> restate = new ArrayList<>();
 
   @Option(names = "--follow", description = "Keep a table up to date, until SIGTERM or SIGINT.")
   boolean follow;

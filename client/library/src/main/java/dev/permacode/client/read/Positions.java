@@ -2,6 +2,7 @@ package dev.permacode.client.read;
 
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.strings.Strings;
+import java.util.List;
 import java.util.Optional;
 
 /** The two steps of decoding imported codes, for a caller that sorts very many between them. */
@@ -17,6 +18,11 @@ public final class Positions {
   /** Any other code is its own position. */
   public boolean isImported(long code) {
     return version.importOf(code) != null;
+  }
+
+  /** The ranges of codes that have no position, since they are retired. */
+  public List<Lineage.Resumption> resumptions() {
+    return version.resumptions();
   }
 
   /** Those of the codes that have strings, rising. */

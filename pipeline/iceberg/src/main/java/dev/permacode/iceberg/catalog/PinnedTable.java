@@ -104,11 +104,13 @@ public final class PinnedTable {
    * and deletes by their statistics.
    */
   public List<FileScanTask> files(String branch) {
-    List<FileScanTask> files = new ArrayList<>();
     Snapshot head = head(branch);
-    if (head == null) {
-      return files;
-    }
+    return head == null ? new ArrayList<>() : files(head);
+  }
+
+  /** The same for any snapshot. */
+  public List<FileScanTask> files(Snapshot head) {
+    List<FileScanTask> files = new ArrayList<>();
     checkListed(head);
     // A scan of a snapshot by its id would bind partitions to that snapshot's older schema.
     TableMetadata.Builder atHead =
@@ -173,6 +175,11 @@ public final class PinnedTable {
       throw new UncheckedIOException(e);
     }
     return snapshots;
+  }
+
+  /** The table as it was, read with the keys that a later load of it was vended. */
+  public PinnedTable withKeysOf(PinnedTable later) {
+    return new PinnedTable(name, later.operations, metadata);
   }
 
   /** The table as it is now. */

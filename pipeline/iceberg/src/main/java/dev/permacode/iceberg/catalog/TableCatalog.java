@@ -144,11 +144,6 @@ public final class TableCatalog implements Closeable {
         });
   }
 
-  /** Takes the table out of the catalog, and deletes no file. */
-  public void drop(TableName table) {
-    ask("drop " + table, () -> catalog.dropTable(table.identifier(), false));
-  }
-
   private <T> T ask(String what, Supplier<T> request) {
     try {
       return request.get();

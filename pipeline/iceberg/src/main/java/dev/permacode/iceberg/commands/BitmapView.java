@@ -4,7 +4,6 @@ import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 
 import dev.permacode.client.Mark;
 import dev.permacode.client.tables.TableMark;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.TableFields;
@@ -12,7 +11,9 @@ import dev.permacode.formats.parquet.BitmapTableWriter;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.catalog.TableName;
 import dev.permacode.iceberg.mirror.Bound;
+import dev.permacode.iceberg.mirror.FileForFileView;
 import dev.permacode.iceberg.mirror.MirroredTable;
+import dev.permacode.iceberg.mirror.RetiredCodes;
 import dev.permacode.iceberg.mirror.SourceSnapshot;
 import dev.permacode.iceberg.mirror.TargetShape;
 import dev.permacode.iceberg.mirror.UnitKeys;
@@ -25,6 +26,7 @@ import dev.permacode.iceberg.rows.TableRead;
 import dev.permacode.iceberg.rows.UnitOutlet;
 import dev.permacode.iceberg.rows.WrittenFile;
 import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.BitmapTask;
@@ -42,15 +44,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.PartitionKey;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -82,7 +86,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   /** The files that one commit added to one period. */
   record Commit(
-      List<FileScanTask> files, Optional<Instant> start, PartitionSpec spec, String keySuffix)
+      List<FileScanTask> files, StructLike partition, PartitionSpec spec, String keySuffix)
       implements View.Unit {
     @Override
     public String key() {
@@ -94,14 +98,20 @@ public final class BitmapView implements View<BitmapView.Commit> {
       return files.stream().mapToLong(it -> it.file().fileSizeInBytes()).sum();
     }
 
-    long rows() {
+    @Override
+    public long mostRows() {
       return files.stream().mapToLong(it -> it.file().recordCount()).sum();
+    }
+
+    @Override
+    public long leastRows() {
+      return files.stream().allMatch(it -> it.deletes().isEmpty()) ? mostRows() : 0;
     }
   }
 
   private final TableRun run;
   private final Request request;
-  private final Optional<Since.Span> since;
+  private final Instant now;
   private final List<BitmapTask.Result> results;
   private final PinnedTable source;
   private final TableColumn codes;
@@ -110,18 +120,25 @@ public final class BitmapView implements View<BitmapView.Commit> {
   private final List<TableFields.NewField> fields = new ArrayList<>();
   private final List<Integer> codeFields = new ArrayList<>();
   private final List<Mark> marks = new ArrayList<>();
-  private final StringJoiner recipe = new StringJoiner("; ");
+
+  /** What the recipe says of each {@code --by}, given how it names a field. */
+  private final List<Function<IntFunction<String>, String>> groups = new ArrayList<>();
+
   private final Schema schema;
 
   public static Outcome run(TableRun run, Request request) {
     List<BitmapTask.Result> results = Collections.synchronizedList(new ArrayList<>());
-    Optional<Since.Span> span = new BitmapView(run, request, Optional.empty(), results).spanOfRun();
+    Instant now = Instant.now();
     if (request.by.stream().anyMatch(name -> name.contains("."))) {
       var _ =
           TableRun.unchecked(
               () -> LostFieldIds.mend(run.catalogs().of(run.target()), run.target()));
     }
-    TableRun.Report report = run.mirror(() -> new BitmapView(run, request, span, results));
+    TableRun.Report report =
+        run.mirror(
+            held ->
+                new BitmapView(
+                    run, request, held.apply(run.catalogs().load(request.source)), now, results));
     return new Outcome(
         report,
         new BitmapTask.Result(
@@ -131,12 +148,16 @@ public final class BitmapView implements View<BitmapView.Commit> {
   }
 
   private BitmapView(
-      TableRun run, Request request, Optional<Since.Span> since, List<BitmapTask.Result> results) {
+      TableRun run,
+      Request request,
+      PinnedTable source,
+      Instant now,
+      List<BitmapTask.Result> results) {
     this.run = run;
     this.request = request;
-    this.since = since;
+    this.now = now;
     this.results = results;
-    source = run.catalogs().load(request.source);
+    this.source = source;
     TargetShape.checkSupported(source.name(), source.metadata());
     codes = codesOf(source, request.column);
     period =
@@ -144,7 +165,6 @@ public final class BitmapView implements View<BitmapView.Commit> {
             .flatMap(name -> Period.named(source, name).stream())
             .findFirst()
             .orElse(null);
-    recipe.add("bitmap " + source.metadata().uuid()).add("field " + codes.id());
     marks.add(CodedSource.markOf(codes));
     codeFields.add(request.by.size() + 1);
 
@@ -174,7 +194,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
   }
 
   private Type addPeriod(Period times) {
-    recipe.add("by field " + times.column().fieldId() + " " + times.grain());
+    groups.add(field -> field.apply(times.column().fieldId()) + " " + times.grain());
     return times.type();
   }
 
@@ -184,7 +204,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
   private Type addGroup(String name, Map<String, TableColumn> columns) {
     TableColumn column = TableColumn.named(source, name, "--by");
     columns.put(name, column);
-    recipe.add("by field " + column.id());
+    groups.add(field -> field.apply(column.id()));
     new MirroredTable(source)
         .markOfField(column.id())
         .ifPresent(
@@ -218,17 +238,6 @@ public final class BitmapView implements View<BitmapView.Commit> {
     return NestedField.optional(fields.size(), name, type);
   }
 
-  private Optional<Since.Span> spanOfRun() {
-    if (run.since().isAll()) {
-      return Optional.empty();
-    } else if (period == null) {
-      throw PermacodeException.invalid(
-          "--since needs a --by that names the time which %s is partitioned by, such as ts_day. Add that, or give --since all."
-              .formatted(source.name()));
-    }
-    return run.span(period.grain());
-  }
-
   /**
    * An {@code --as} is not in the recipe, since a group's first doubtful name can call for one long
    * after the table was made.
@@ -243,7 +252,36 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   @Override
   public String recipe() {
-    return recipe.toString();
+    return recipeOf(meaningOf(codes.id()), this::meaningOf);
+  }
+
+  @Override
+  public String formerRecipe() {
+    return recipeOf(source.metadata().uuid() + "; field " + codes.id(), id -> "field " + id);
+  }
+
+  private String recipeOf(String ofCodes, IntFunction<String> field) {
+    return groups.stream()
+        .map(group -> "; by " + group.apply(field))
+        .collect(Collectors.joining("", "bitmap " + ofCodes, ""));
+  }
+
+  /**
+   * Names a column as the events know it. The bitmaps then go on if the coded table is made again,
+   * as it must be for one more column of codes.
+   */
+  private String meaningOf(int id) {
+    return FileForFileView.originOf(new MirroredTable(source).recipe(), id)
+        .orElse((id == codes.id() ? source.metadata().uuid() + " field " : "field ") + id);
+  }
+
+  @Override
+  public String naming() {
+    return request.by.stream()
+        .map(request.merging::synonymsOf)
+        .map(kind -> kind == Synonyms.UNSAID ? Synonyms.BYTES : kind)
+        .toList()
+        .toString();
   }
 
   @Override
@@ -262,21 +300,26 @@ public final class BitmapView implements View<BitmapView.Commit> {
 
   @Override
   public Bound bound() {
-    return since.map(span -> boundAt(span.start())).orElse(Bound.ALL);
+    if (period == null) {
+      return run.since().isAll() ? Bound.ALL : Bound.NOTHING;
+    }
+    return run.since().boundOf(periodId(), period.type(), period.grain(), now);
   }
 
   @Override
-  public Bound reach() {
-    return since.map(span -> boundAt(span.reach())).orElse(Bound.ALL);
+  public int timeField() {
+    return period == null ? 0 : periodId();
   }
 
   @Override
-  public boolean mayRepeatRows() {
-    return true;
+  public long earliestRow(List<Commit> units) {
+    return TimePartition.earliestRow(
+        source, units.stream().flatMap(unit -> unit.files.stream()).toList());
   }
 
-  private Bound boundAt(Instant time) {
-    return TimePartition.boundOf(periodId(), Objects.requireNonNull(period).type(), time);
+  @Override
+  public Optional<RetiredCodes> retiredCodes() {
+    return new MirroredTable(source).retiredCodes();
   }
 
   @Override
@@ -285,7 +328,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
   }
 
   @Override
-  public boolean mayBeTheOnlyCopy() {
+  public boolean isUnion() {
     return true;
   }
 
@@ -295,28 +338,27 @@ public final class BitmapView implements View<BitmapView.Commit> {
   }
 
   @Override
-  public List<Commit> units(Bound within) {
-    return unitsOf(source.files(MAIN_BRANCH), within);
+  public List<Commit> units() {
+    return unitsOf(source.files(MAIN_BRANCH));
   }
 
   /** Added files have later sequence numbers than all others, so they change no earlier unit. */
   @Override
-  public Optional<List<Commit>> unitsAddedSince(Map<String, String> earlier, Bound within) {
-    return SourceSnapshot.filesAddedSince(earlier, source, keySuffix())
-        .map(files -> unitsOf(files, within));
+  public Optional<List<Commit>> unitsAddedSince(Map<String, String> earlier) {
+    return SourceSnapshot.filesAddedSince(earlier, source, keySuffix()).map(this::unitsOf);
   }
 
-  private List<Commit> unitsOf(List<FileScanTask> files, Bound within) {
+  private List<Commit> unitsOf(List<FileScanTask> files) {
     PartitionSpec spec = shape().spec();
     String suffix = keySuffix();
     Map<List<Object>, Commit> units = new LinkedHashMap<>();
     for (FileScanTask file : files) {
-      if (isWithin(file, within)) {
+      if (!isOldAndTooCoarse(file)) {
         Optional<Instant> start = period == null ? Optional.empty() : period.startOf(file);
         units
             .computeIfAbsent(
                 List.of(start, file.file().dataSequenceNumber()),
-                _ -> new Commit(new ArrayList<>(), start, spec, suffix))
+                _ -> new Commit(new ArrayList<>(), partitionAt(start, spec), spec, suffix))
             .files
             .add(file);
       }
@@ -328,17 +370,24 @@ public final class BitmapView implements View<BitmapView.Commit> {
     return List.copyOf(units.values());
   }
 
-  /** The bound is on the target's column, so it goes by the start of the file's period. */
-  private boolean isWithin(FileScanTask file, Bound bound) {
-    if (period == null || bound.equals(Bound.ALL)) {
-      return true;
+  /** Such a file can't be summed up. Before the bound, it need not stop the run. */
+  private boolean isOldAndTooCoarse(FileScanTask file) {
+    if (period == null || period.divides(file) || run.since().isAll()) {
+      return false;
     }
-    Instant least =
-        Instant.EPOCH.plus(
-            bound.least(),
-            TimePartition.isDate(period.type()) ? ChronoUnit.DAYS : ChronoUnit.MICROS);
-    return !period.endsBy(file, least)
-        && period.startOf(file).filter(start -> !start.isBefore(least)).isPresent();
+    ChronoUnit unit = TimePartition.isDate(period.type()) ? ChronoUnit.DAYS : ChronoUnit.MICROS;
+    return period.endsBy(file, Instant.EPOCH.plus(bound().least(), unit));
+  }
+
+  private StructLike partitionAt(Optional<Instant> start, PartitionSpec spec) {
+    PartitionData partition = new PartitionData(spec.partitionType());
+    if (start.isPresent()) {
+      Type type = schema.findType(periodId());
+      long value = TimePartition.valueOf(type, start.get());
+      partition.set(
+          0, TimePartition.isDate(type) ? (Object) Math.toIntExact(value) : (Object) value);
+    }
+    return partition;
   }
 
   @Override
@@ -347,7 +396,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
         orders.stream()
             .collect(
                 Collectors.partitioningBy(
-                    it -> run.workers() == null && it.unit().rows() < SMALL_ROWS));
+                    it -> run.workers() == null && it.unit().mostRows() < SMALL_ROWS));
     Task<List<DataFile>> all =
         means -> {
           List<DataFile> files =
@@ -390,18 +439,7 @@ public final class BitmapView implements View<BitmapView.Commit> {
             fields,
             (plan, file, _) -> order.location(file, plan.size(), mark().stamp()));
     results.add(sumUp(order.unit(), outlet, means));
-    PartitionKey partition = new PartitionKey(order.spec(), schema);
-    order
-        .unit()
-        .start
-        .map(this::boundAt)
-        .ifPresent(
-            start ->
-                partition.set(
-                    0,
-                    TimePartition.isDate(schema.findType(start.fieldId()))
-                        ? (Object) Math.toIntExact(start.least())
-                        : (Object) start.least()));
+    StructLike partition = order.unit().partition;
     return outlet.written().stream()
         .map(
             file ->

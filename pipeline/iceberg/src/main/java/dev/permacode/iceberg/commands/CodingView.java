@@ -11,6 +11,7 @@ import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.mirror.Bound;
 import dev.permacode.iceberg.mirror.FileForFileView;
 import dev.permacode.iceberg.mirror.MirroredTable;
+import dev.permacode.iceberg.mirror.RetiredCodes;
 import dev.permacode.iceberg.mirror.TableRefusal;
 import dev.permacode.iceberg.mirror.UnitOrder;
 import dev.permacode.iceberg.rows.TableColumn;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -54,6 +56,7 @@ final class CodingView extends FileForFileView {
   private final List<Long> lastErasures;
   private final List<Dictionary> dictionaries;
   private final String rules;
+  private final RetiredCodes retired;
 
   CodingView(TableCoding<?> job, PinnedTable source, List<TableColumn> columns, Bound bound) {
     super(
@@ -79,11 +82,17 @@ final class CodingView extends FileForFileView {
     List<Snapshot> latest = dictionaries.stream().map(Dictionary::latest).toList();
     mark = new TableMark(latest.stream().map(Snapshot::mark).toList());
     rules = rulesOf(latest);
+    retired = new RetiredCodes(latest.stream().flatMap(CodingView::retiredIn).toList());
     lastErasures =
         decodes() ? dictionaries.stream().map(Dictionary::lastErasure).toList() : List.of();
     for (int i = 0; decodes() && i < columns.size(); i++) {
       checkDecodable(columns.get(i), latest.get(i));
     }
+  }
+
+  private static Stream<RetiredCodes.Range> retiredIn(Snapshot version) {
+    return version.positions().resumptions().stream()
+        .map(it -> new RetiredCodes.Range(version.mark().dictionary(), it.sizeBefore(), it.size()));
   }
 
   private boolean decodes() {
@@ -149,8 +158,33 @@ final class CodingView extends FileForFileView {
   }
 
   @Override
-  public Bound reach() {
-    return job.reach;
+  public int timeField() {
+    return bound.equals(Bound.ALL)
+        ? TimePartition.of(source.metadata().spec()).stream()
+            .mapToInt(times -> times.column().fieldId())
+            .findFirst()
+            .orElse(0)
+        : bound.fieldId();
+  }
+
+  @Override
+  public boolean isExactCopy() {
+    return decodes() || !job.run.since().isGiven();
+  }
+
+  @Override
+  public long earliestRow(List<SourceFile> units) {
+    return TimePartition.earliestRow(source, units.stream().map(SourceFile::task).toList());
+  }
+
+  @Override
+  public Optional<RetiredCodes> retiredCodes() {
+    return Optional.of(retired);
+  }
+
+  @Override
+  public boolean trustsOthers() {
+    return job.run.assumeSame();
   }
 
   @Override
@@ -169,8 +203,8 @@ final class CodingView extends FileForFileView {
   }
 
   @Override
-  protected List<SourceFile> unitsOf(List<FileScanTask> files, Bound within) {
-    List<SourceFile> units = super.unitsOf(files, within);
+  protected List<SourceFile> unitsOf(List<FileScanTask> files) {
+    List<SourceFile> units = super.unitsOf(files);
     if (decodes() || !new MirroredTable(source).recipe().isEmpty()) {
       CodedSource.check(
           source, units.stream().map(SourceFile::task).toList(), job.run.assumeSame());

@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -67,6 +68,16 @@ public final class ExportView implements View<ExportView.Range> {
     public PartitionSpec spec() {
       return PartitionSpec.unpartitioned();
     }
+
+    @Override
+    public StructLike partition() {
+      return new PartitionKey(spec(), SCHEMA);
+    }
+
+    @Override
+    public long mostRows() {
+      return to - from;
+    }
   }
 
   private final TableRun run;
@@ -86,7 +97,7 @@ public final class ExportView implements View<ExportView.Range> {
     AtomicLong version = new AtomicLong();
     TableRun.Report report =
         run.mirror(
-            () -> {
+            _ -> {
               ExportView view = new ExportView(run, dictionary, rows);
               version.set(view.snapshot.version());
               return view;
@@ -126,7 +137,7 @@ public final class ExportView implements View<ExportView.Range> {
   }
 
   @Override
-  public List<Range> units(Bound within) {
+  public List<Range> units() {
     long count = snapshot.count();
     return LongStream.iterate(0, from -> from < count, from -> from + STRINGS_IN_A_FILE)
         .mapToObj(from -> new Range(from, Math.min(count, from + STRINGS_IN_A_FILE)))

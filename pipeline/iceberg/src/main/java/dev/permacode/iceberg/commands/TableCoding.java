@@ -7,7 +7,6 @@ import dev.permacode.iceberg.mirror.Bound;
 import dev.permacode.iceberg.mirror.FileForFileView;
 import dev.permacode.iceberg.mirror.Mirror;
 import dev.permacode.iceberg.mirror.MirroredTable;
-import dev.permacode.iceberg.mirror.SourceSnapshot;
 import dev.permacode.iceberg.mirror.View;
 import dev.permacode.iceberg.rows.TableColumn;
 import dev.permacode.iceberg.rows.TableInputs;
@@ -19,10 +18,12 @@ import dev.permacode.pipeline.tasks.Target;
 import dev.permacode.pipeline.tasks.Task;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,6 @@ public final class TableCoding<R> {
   private final TableName source;
   private final List<Integer> columnIds;
   private final Bound bound;
-  final Bound reach;
 
   /**
    * Finds the columns by their names, so that a rename during the run does no harm.
@@ -105,12 +105,12 @@ public final class TableCoding<R> {
             .toList();
     if (run.since().isAll()) {
       bound = Bound.ALL;
-      reach = Bound.ALL;
     } else {
       TimePartition times = timesOf(table, source);
-      Since.Span span = run.span(times.grain()).orElseThrow();
-      bound = TimePartition.boundOf(times.column().fieldId(), times.column().type(), span.start());
-      reach = TimePartition.boundOf(times.column().fieldId(), times.column().type(), span.reach());
+      bound =
+          run.since()
+              .boundOf(
+                  times.column().fieldId(), times.column().type(), times.grain(), Instant.now());
     }
   }
 
@@ -134,12 +134,12 @@ public final class TableCoding<R> {
         .orElseThrow(
             () ->
                 PermacodeException.invalid(
-                    "%s is not partitioned by a date or a timestamp, so it takes no --since but all."
+                    "%s is not partitioned by a date or a timestamp, so it takes no --since. Leave that out, and the output will be an exact copy."
                         .formatted(source)));
   }
 
-  private View<FileForFileView.SourceFile> view() {
-    PinnedTable table = run.catalogs().load(source);
+  private View<FileForFileView.SourceFile> view(UnaryOperator<PinnedTable> held) {
+    PinnedTable table = held.apply(run.catalogs().load(source));
     return new CodingView(
         this, table, columnIds.stream().map(id -> TableColumn.withId(table, id)).toList(), bound);
   }
@@ -154,13 +154,7 @@ public final class TableCoding<R> {
   public TableRun.Report rehearse() throws IOException, InterruptedException {
     Mirror.Preview<FileForFileView.SourceFile> preview = run.preview(this::view);
     ((CodingView) preview.view()).rehearse(preview.firstStep());
-    return new TableRun.Report(
-        run.target().toString(),
-        preview.unitsMissing() + preview.filesStale() > 0,
-        preview.unitsMissing(),
-        preview.filesStale(),
-        0,
-        SourceSnapshot.in(preview.view().summary()).orElse(null));
+    return run.reportOf(preview.result(), preview.view().summary());
   }
 
   /** Of each task that has been run. */

@@ -3,7 +3,6 @@ package dev.permacode.iceberg.commands;
 import dev.permacode.iceberg.catalog.Catalogs;
 import dev.permacode.iceberg.catalog.TableName;
 import dev.permacode.iceberg.mirror.Mirror;
-import dev.permacode.iceberg.mirror.MirroredTable;
 import dev.permacode.iceberg.mirror.SourceSnapshot;
 import dev.permacode.iceberg.mirror.View;
 import dev.permacode.pipeline.support.Parallel;
@@ -11,11 +10,9 @@ import dev.permacode.pipeline.support.StepListener;
 import dev.permacode.pipeline.tasks.Pipeline;
 import dev.permacode.pipeline.worker.Workers;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +38,7 @@ public record TableRun(
    * What a run did to its target, or in a dry run would do.
    *
    * @param filesOfOthers those of the removed files that another program wrote
+   * @param partitionsKept how many were found to have files that are not from today's source
    * @param source null for a table that is made from a dictionary alone
    */
   public record Report(
@@ -49,42 +47,37 @@ public record TableRun(
       int filesMade,
       int filesRemoved,
       int filesOfOthers,
+      int partitionsKept,
+      List<String> warnings,
       @Nullable SourceSnapshot source) {}
 
-  <U extends View.Unit> Report mirror(Supplier<View<U>> views) {
+  <U extends View.Unit> Report mirror(Mirror.Views<U> views) {
     AtomicReference<Map<String, String>> summary = new AtomicReference<>(Map.of());
-    Supplier<View<U>> noted =
-        () -> {
+    Mirror.Views<U> noted =
+        held -> {
           progress.show("Comparing the tables");
-          View<U> view = views.get();
+          View<U> view = views.apply(held);
           summary.set(view.summary());
           return view;
         };
     Mirror.Result result = new Mirror<>(catalogs.of(target), target, noted, options).run();
+    return reportOf(result, summary.get());
+  }
+
+  Report reportOf(Mirror.Result result, Map<String, String> summary) {
     return new Report(
         target.toString(),
         result.changed(),
         result.filesMade(),
         result.filesRemoved(),
         result.filesOfOthers(),
-        SourceSnapshot.in(summary.get()).orElse(null));
+        result.partitionsKept(),
+        result.warnings(),
+        SourceSnapshot.in(summary).orElse(null));
   }
 
-  <U extends View.Unit> Mirror.Preview<U> preview(Supplier<View<U>> views) {
+  <U extends View.Unit> Mirror.Preview<U> preview(Mirror.Views<U> views) {
     return new Mirror<>(catalogs.of(target), target, views, options).preview();
-  }
-
-  /** Empty for {@code --since all}. */
-  Optional<Since.Span> span(TimePartition.Grain grain) {
-    return since.span(
-        grain,
-        Instant.now(),
-        () ->
-            catalogs
-                .of(target)
-                .find(target)
-                .flatMap(found -> new MirroredTable(found).source())
-                .map(SourceSnapshot::time));
   }
 
   /** For a view, which can throw neither. */

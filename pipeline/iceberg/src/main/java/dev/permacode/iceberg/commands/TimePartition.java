@@ -1,6 +1,9 @@
 package dev.permacode.iceberg.commands;
 
-import dev.permacode.iceberg.mirror.Bound;
+import dev.permacode.iceberg.catalog.PinnedTable;
+import dev.permacode.iceberg.mirror.Span;
+import dev.permacode.iceberg.mirror.View;
+import dev.permacode.iceberg.rows.EarliestTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -11,7 +14,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -102,9 +108,45 @@ record TimePartition(int position, NestedField column, Grain grain) {
     return Optional.ofNullable(file.partition().get(position, Number.class)).map(Number::longValue);
   }
 
-  /** For a column of this type, whose values from this time on are within it. */
-  static Bound boundOf(int fieldId, Type type, Instant start) {
-    long day = Math.ceilDiv(start.getEpochSecond(), Duration.ofDays(1).toSeconds());
-    return new Bound(fieldId, isDate(type) ? day : ChronoUnit.MICROS.between(Instant.EPOCH, start));
+  /** The first value of a column of this type from this time on, in the column's own unit. */
+  static long valueOf(Type type, Instant start) {
+    return isDate(type)
+        ? Math.ceilDiv(start.getEpochSecond(), Duration.ofDays(1).toSeconds())
+        : ChronoUnit.MICROS.between(Instant.EPOCH, start);
+  }
+
+  /**
+   * As {@link View#earliestRow}. Retention can take part of a partition of dates only by another
+   * column, which is taken to be the table's first of timestamps.
+   */
+  static long earliestRow(PinnedTable table, List<FileScanTask> files) {
+    Optional<NestedField> divider =
+        of(table.metadata().spec()).stream().findFirst().map(TimePartition::column);
+    if (divider.isEmpty()) {
+      return files.stream().anyMatch(it -> it.file().recordCount() > 0)
+          ? View.UNKNOWN_TIME
+          : View.NO_ROWS;
+    }
+    NestedField finest =
+        Stream.concat(divider.stream(), table.metadata().schema().columns().stream())
+            .filter(column -> column.type().typeId() == Type.TypeID.TIMESTAMP)
+            .findFirst()
+            .orElse(divider.get());
+    Map<Long, List<FileScanTask>> oldestFirst = new TreeMap<>();
+    for (FileScanTask file : files) {
+      Span span = Span.of(file.spec(), file.partition(), divider.get().fieldId());
+      long start = span.equals(Span.NO_TIME) ? Long.MAX_VALUE : span.start();
+      oldestFirst.computeIfAbsent(start, _ -> new ArrayList<>()).add(file);
+    }
+    EarliestTime times = new EarliestTime(table, finest);
+    for (Map.Entry<Long, List<FileScanTask>> partition : oldestFirst.entrySet()) {
+      long time = times.among(partition.getValue());
+      if (time != View.NO_ROWS) {
+        // Another column may not be the events' time, so the date counts too.
+        boolean hasADate = Math.abs((double) partition.getKey()) <= Integer.MAX_VALUE;
+        return !finest.equals(divider.get()) && hasADate ? time + partition.getKey() : time;
+      }
+    }
+    return View.NO_ROWS;
   }
 }

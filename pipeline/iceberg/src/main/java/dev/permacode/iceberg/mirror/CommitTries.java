@@ -14,18 +14,25 @@ import org.apache.iceberg.exceptions.RESTException;
 /**
  * Sends a run's commits, and decides when to stop trying. No single answer proves anything: a
  * "failed" commit may be the repeat of one that landed, and REST calls it a bad request if a rival
- * has just raised the format version. So after any failure nothing is deleted and nothing is
- * reused, and the next step looks at the table again.
+ * has just raised the format version. So after any failure nothing is deleted and nothing that was
+ * sent is reused, and the next step looks at the table again.
  */
 final class CommitTries {
   static final int MOST_TRIES = 5;
+
+  /** Losing a race costs only a new plan, and is the usual lot of a run beside a follower. */
+  private static final int MOST_LOST_RACES = 20;
 
   /** What a run needs of a catalog before it makes any file, and some catalogs don't give. */
   enum Need {
     BRANCH(
         "a branch",
-        "A run this large is staged on one, so that readers never see half of it. Start with a"
-            + " recent --since and widen it run by run, or use another catalog."),
+        "A run this large is staged on one, so that readers never see half of it. Give a"
+            + " --step-size that takes in all of it, or write it in another catalog."),
+    FOLDER(
+        "a folder of its own",
+        "Its own has another table's files, which removing its orphan files would delete. Give it"
+            + " a name that no table has had."),
     SHAPE(
         "the schema and partitions that it needs",
         "It must have the source's field ids, and ids above a million for new columns. Write it in"
@@ -45,6 +52,7 @@ final class CommitTries {
   private final Map<Need, Integer> answers = new EnumMap<>(Need.class);
   private String lastAnswer = "";
   private int setbacks;
+  private int lostRaces;
 
   CommitTries(TableCatalog catalog, TableName target) {
     this.catalog = catalog;
@@ -60,14 +68,15 @@ final class CommitTries {
       return false;
     }
     setbacks = 0;
+    lostRaces = 0;
     return true;
   }
 
   /**
-   * Asks for a need, and tells whether the catalog agreed. The catalog forbids a need that is still
-   * unmet after several answers, whatever they were.
+   * Asks for a need. The catalog forbids a need that is still unmet after several answers, whatever
+   * they were.
    */
-  boolean ask(Need need, PinnedTable base, TableMetadata next) {
+  void ask(Need need, PinnedTable base, TableMetadata next) {
     if (answers.getOrDefault(need, 0) == MOST_TRIES) {
       throw TableRefusal.catalogForbids(
           "The catalog won't give %s %s (%s). %s"
@@ -81,10 +90,9 @@ final class CommitTries {
       } else {
         countSetback(e);
       }
-      return false;
+      return;
     }
     countAnswer(need, "it accepts the change, and does not keep it");
-    return true;
   }
 
   private void countAnswer(Need need, String answer) {
@@ -122,10 +130,20 @@ final class CommitTries {
 
   void countSetback(String cause) {
     if (++setbacks == MOST_TRIES) {
-      throw PermacodeException.unavailable(
-          ("%d tries in a row did not bring %s up to date, as far as is known. The last ended so:"
-                  + " %s. It is safe to run the command again.")
-              .formatted(MOST_TRIES, target, cause));
+      throw givingUp(setbacks, cause);
     }
+  }
+
+  void countLostRace() {
+    if (++lostRaces == MOST_LOST_RACES) {
+      throw givingUp(lostRaces, "another program or run changed it meanwhile");
+    }
+  }
+
+  private PermacodeException givingUp(int tries, String cause) {
+    return PermacodeException.unavailable(
+        ("%d tries in a row did not bring %s up to date, as far as is known. The last ended so:"
+                + " %s. It is safe to run the command again.")
+            .formatted(tries, target, cause));
   }
 }

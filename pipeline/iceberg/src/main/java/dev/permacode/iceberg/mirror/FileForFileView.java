@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
@@ -38,6 +40,8 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
   /** New columns' ids start after the next multiple of this, where the source's won't reach. */
   private static final int ID_BLOCK = 1_000_000;
 
+  private static final Pattern RECIPE = Pattern.compile("(\\S+); (field [^;]+); ids from (\\d+)");
+
   /**
    * A column that the target adds.
    *
@@ -62,7 +66,17 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
       return task.file().fileSizeInBytes();
     }
 
-    /** Its values for the fields of {@link #spec}. */
+    @Override
+    public long mostRows() {
+      return task.file().recordCount();
+    }
+
+    @Override
+    public long leastRows() {
+      return task.deletes().isEmpty() ? mostRows() : 0;
+    }
+
+    @Override
     public StructLike partition() {
       return StructProjection.create(task.spec().partitionType(), spec.partitionType())
           .wrap(task.partition());
@@ -139,6 +153,21 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
         + idOfAdded(0);
   }
 
+  /**
+   * Given the recipe of such a target: the source and the column that an added column is made from.
+   */
+  public static Optional<String> originOf(String recipe, int addedId) {
+    Matcher parts = RECIPE.matcher(recipe);
+    if (!parts.find()) {
+      return Optional.empty();
+    }
+    List<String> columns = List.of(parts.group(2).split(", "));
+    int position = addedId - Integer.parseInt(parts.group(3));
+    return position < 0 || position >= columns.size()
+        ? Optional.empty()
+        : Optional.of(parts.group(1) + " " + columns.get(position));
+  }
+
   @Override
   public final TargetShape shape() {
     TableMetadata from = source.metadata();
@@ -207,22 +236,19 @@ public abstract class FileForFileView implements View<FileForFileView.SourceFile
   }
 
   @Override
-  public final List<SourceFile> units(Bound bound) {
-    return unitsOf(source.files(MAIN_BRANCH), bound);
+  public final List<SourceFile> units() {
+    return unitsOf(source.files(MAIN_BRANCH));
   }
 
   @Override
-  public final Optional<List<SourceFile>> unitsAddedSince(
-      Map<String, String> earlier, Bound within) {
-    return SourceSnapshot.filesAddedSince(earlier, source, keySuffix())
-        .map(files -> unitsOf(files, within));
+  public final Optional<List<SourceFile>> unitsAddedSince(Map<String, String> earlier) {
+    return SourceSnapshot.filesAddedSince(earlier, source, keySuffix()).map(this::unitsOf);
   }
 
-  protected List<SourceFile> unitsOf(List<FileScanTask> all, Bound bound) {
+  protected List<SourceFile> unitsOf(List<FileScanTask> files) {
     Schema schema = schema();
     String suffix = keySuffix();
     Map<Integer, PartitionSpec> specs = new HashMap<>();
-    List<FileScanTask> files = all.stream().filter(bound.selector()).toList();
     // Format version 1 has no sequence numbers, to tell a path that was added again.
     Predicate<FileScanTask> isUnnumbered = task -> task.file().dataSequenceNumber() == 0;
     Map<String, Long> addedBy =

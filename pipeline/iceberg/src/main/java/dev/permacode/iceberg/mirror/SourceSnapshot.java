@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
 
@@ -71,6 +72,15 @@ public record SourceSnapshot(String table, String snapshot, Instant time) {
 
   static boolean isChecked(Map<String, String> summary) {
     return summary.getOrDefault(READ, "").endsWith(CHECKED);
+  }
+
+  /** Release 0.7.0 ended the keys of bitmaps with a list of each group's {@code --as}. */
+  static Optional<String> formerNaming(Map<String, String> summary) {
+    return Pattern.compile("\\[[A-Z, ]*]")
+        .matcher(summary.getOrDefault(READ, ""))
+        .results()
+        .map(list -> list.group().replace("UNSAID", "BYTES"))
+        .reduce((earlier, later) -> later);
   }
 
   Map<String, String> asEntries() {

@@ -4,24 +4,24 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.iceberg.catalog.TableName;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
-import java.util.SortedSet;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import org.apache.iceberg.exceptions.NotFoundException;
 
 /** The target's rows are as they were, and a person must decide. The message says how to go on. */
 public final class TableRefusal extends RuntimeException {
   private static final long serialVersionUID = 1L;
-  private static final int PARTITIONS_NAMED = 10;
 
   public enum Reason {
     ANOTHER_RECIPE,
     CHANGED_BY_OTHERS,
-    CHANGED_OUTSIDE_THE_BOUND,
+    CANNOT_UNDO,
     LOST_HISTORY,
-    LOST_OUTSIDE_THE_BOUND,
+    KEEPS_LOST_CODES,
+    KEEPS_RETIRED_CODES,
+    KEEPS_OTHER_NAMES,
     SOURCE_HAS_LOST_CODES,
-    ASTRIDE_THE_BOUND,
-    WOULD_EMPTY_PARTITIONS,
+    UNDIVIDED,
+    MAY_BE_RETENTION,
     CANNOT_CATCH_UP,
     CATALOG_FORBIDS,
     UNSUPPORTED
@@ -50,43 +50,49 @@ public final class TableRefusal extends RuntimeException {
             .formatted(source));
   }
 
-  static TableRefusal anotherRecipe(TableName target, String has, String wanted) {
+  static TableRefusal anotherRecipe(TableName name, MirroredTable target, String wanted) {
     return new TableRefusal(
         Reason.ANOTHER_RECIPE,
-        has.isEmpty()
-            ? "%s exists, and Permacode did not make it. Name another table.".formatted(target)
-            : ("%s was made from another table, or with other columns, dictionaries or options. A"
-                    + " source that was dropped and created again is another table. Name another"
-                    + " output, or drop this one. Its recipe is \"%s\", and this run's \"%s\".")
-                .formatted(target, has, wanted));
+        target.recipe().isEmpty()
+            ? "%s exists, and Permacode did not make it. Name another table.".formatted(name)
+            : ("%s was made from another table, or with other columns, dictionaries or options, or"
+                    + " with them in another order. A source that was dropped and created again is"
+                    + " another table. %s Its recipe is \"%s\", and this run's \"%s\".")
+                .formatted(name, anotherOutput(target), target.recipe(), wanted));
   }
 
-  static TableRefusal anotherSchema(TableName target, String column, String change) {
+  static TableRefusal anotherSchema(MirroredTable target, String column, String change) {
     return new TableRefusal(
         Reason.ANOTHER_RECIPE,
-        ("The column %s %s, so the files of %s could no longer be read. Name another output, or"
-                + " drop this one.")
-            .formatted(column, change, target));
+        "The column %s %s, so the files of %s could no longer be read. %s"
+            .formatted(column, change, target.table().name(), anotherOutput(target)));
   }
 
-  static TableRefusal addedOutsideTheBound(
-      TableName target, SortedSet<String> partitions, boolean mayBeTrusted) {
-    return new TableRefusal(
-        Reason.CHANGED_OUTSIDE_THE_BOUND,
-        ("Another program has put rows into partitions of %s that --since leaves alone: %s. Widen"
-                + " --since to take them in or, if the source no longer has them, delete them.%s")
-            .formatted(
-                target,
-                list(partitions),
-                mayBeTrusted ? " If you know that their codes are right, add --assume-same." : ""));
+  private static String anotherOutput(MirroredTable target) {
+    return target.mayBeTheOnlyRecord()
+        ? "Name another output, and keep this one, which may be the only record of its older days."
+            + " count takes several tables of bitmaps together."
+        : "Name another output, or drop this one.";
   }
 
-  static TableRefusal halfARun(TableName target) {
+  static TableRefusal cannotUndo(TableName target, Partitions at, Optional<Long> published) {
     return new TableRefusal(
-        Reason.CHANGED_OUTSIDE_THE_BOUND,
-        ("%s was rolled back to the middle of a run that had an earlier --since. Give that --since,"
-                + " or roll it back to a snapshot that its history lists as once current.")
-            .formatted(target));
+        Reason.CANNOT_UNDO,
+        "Another program has changed partitions of %s that this run can't make again: %s. %s"
+            .formatted(target, at.names(), undoOrAccept(published)));
+  }
+
+  static TableRefusal changedAtAnUnknownPlace(TableName target) {
+    return new TableRefusal(
+        Reason.CANNOT_UNDO,
+        ("Another program has changed %s, perhaps in partitions that this run can't make again."
+                + " Permacode's last snapshot has expired, so it can't tell. %s")
+            .formatted(target, undoOrAccept(Optional.empty())));
+  }
+
+  private static String undoOrAccept(Optional<Long> published) {
+    return published.map("To undo that, roll it back to snapshot %d. "::formatted).orElse("")
+        + "If the change was meant, and any codes that it added are right, add --assume-same.";
   }
 
   static TableRefusal changedByOthers(TableName target) {
@@ -105,49 +111,69 @@ public final class TableRefusal extends RuntimeException {
             .formatted(target));
   }
 
-  static TableRefusal lostOutsideTheBound(TableName target, SortedSet<String> partitions) {
+  static TableRefusal keepsLostCodes(TableName target, Partitions at) {
     return new TableRefusal(
-        Reason.LOST_OUTSIDE_THE_BOUND,
-        ("%s may have codes from lost versions in partitions that --since leaves alone: %s. Widen"
-                + " --since to take them in or, if the source no longer has them, delete them.")
-            .formatted(target, list(partitions)));
+        Reason.KEEPS_LOST_CODES,
+        ("%s has codes from lost versions in partitions that its source can't make again: %s. If"
+                + " every lost pair of value and code has been imported, or none was given, add"
+                + " --assume-same. Otherwise name another output, and keep this one.")
+            .formatted(target, at.names()));
   }
 
-  static TableRefusal astride(String partition, String column) {
+  static TableRefusal keepsRetiredCodes(TableName target, Partitions at) {
     return new TableRefusal(
-        Reason.ASTRIDE_THE_BOUND,
-        ("The partition %s can have values of %s on both sides of --since. Give a time at which a"
-                + " partition starts, or all.")
-            .formatted(partition, column));
+        Reason.KEEPS_RETIRED_CODES,
+        ("%s has codes from lost versions in partitions that its source can't make again: %s. Some"
+                + " may be retired, so one value could be counted under two codes. Name another"
+                + " output, and keep this one, which can still be counted by itself.")
+            .formatted(target, at.names()));
   }
 
-  static TableRefusal wouldEmpty(TableName target, SortedSet<String> partitions) {
+  static TableRefusal keepsOtherNames(TableName target, Partitions at) {
     return new TableRefusal(
-        Reason.WOULD_EMPTY_PARTITIONS,
-        ("The source has no rows left for partitions of %s, which may be their only record: %s. To"
-                + " keep them, give a later --since. To empty them, name each with --empty.")
-            .formatted(target, list(partitions)));
+        Reason.KEEPS_OTHER_NAMES,
+        ("This --as may rename groups, but partitions of %s that this run won't make again would"
+                + " keep the old names: %s. Give each column the --as that it had, or bytes if it"
+                + " had none, and give this one to count. If it renames no older group, add"
+                + " --assume-same.")
+            .formatted(target, at.names()));
   }
 
-  static TableRefusal cannotCatchUp(TableName target, SortedSet<String> partitions) {
+  static TableRefusal undivided(TableName target) {
+    return new TableRefusal(
+        Reason.UNDIVIDED,
+        ("%s or its source has files that are not partitioned by the time that --since goes by."
+                + " Compact the source into its present partitions, and run this once with --since"
+                + " all.")
+            .formatted(target));
+  }
+
+  static TableRefusal mayBeRetention(TableName target, Partitions at) {
+    return new TableRefusal(
+        Reason.MAY_BE_RETENTION,
+        ("The source has lost rows as it would to retention, and %s may be their only record: %s."
+                + " To keep them, %s. Only if they must go, name each partition with --restate.")
+            .formatted(
+                target,
+                at.names(),
+                at.end()
+                    .map(
+                        "give a --since that stays clear of the retention, such as --since %s"
+                            ::formatted)
+                    .orElse("name another output")));
+  }
+
+  static TableRefusal cannotCatchUp(TableName target, Partitions at) {
     return new TableRefusal(
         Reason.CANNOT_CATCH_UP,
-        ("Partitions have passed out of --since after the last update of %s. The source has new"
-                + " files there, and no longer has those that these were made from: %s. Run this"
-                + " once with a time as --since, such as 2026-01-31. The partitions from that time"
-                + " on will match the source, so choose the first that its retention has not reached.")
-            .formatted(target, list(partitions)));
+        ("Partitions have passed out of --since after the last update of %s. The source has more"
+                + " rows there, but has rewritten the others, so it can't be told which are new: %s."
+                + " Run this once with --since %s to take them in.")
+            .formatted(target, at.names(), at.start()));
   }
 
   static TableRefusal catalogForbids(String message) {
     return new TableRefusal(Reason.CATALOG_FORBIDS, message);
-  }
-
-  private static String list(SortedSet<String> partitions) {
-    int more = partitions.size() - PARTITIONS_NAMED;
-    return partitions.stream()
-        .limit(PARTITIONS_NAMED)
-        .collect(Collectors.joining(", ", "", more > 0 ? " and " + more + " more" : ""));
   }
 
   /** Runs a command's work, so that it fails as other commands do. */

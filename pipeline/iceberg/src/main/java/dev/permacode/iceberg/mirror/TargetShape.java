@@ -2,7 +2,6 @@ package dev.permacode.iceberg.mirror;
 
 import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
 
-import dev.permacode.iceberg.catalog.TableName;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -69,6 +68,13 @@ public record TargetShape(
     return next.build();
   }
 
+  /**
+   * Whether a table that was shaped for another recipe can take this shape. Specs stay for good.
+   */
+  boolean fitsSpecsOf(TableMetadata table) {
+    return table.specs().stream().allMatch(it -> it.isUnpartitioned() || spec.compatibleWith(it));
+  }
+
   private boolean hasTheColumnsOf(PartitionSpec other) {
     return other.fields().stream().allMatch(field -> schema.findField(field.sourceId()) != null);
   }
@@ -77,7 +83,8 @@ public record TargetShape(
    * Refuses a schema under which the target's files could not be read. {@code REPLACE TABLE} gives
    * a source one, since it keeps the UUID and the field ids.
    */
-  void checkCanRead(TableName name, TableMetadata target) {
+  void checkCanRead(MirroredTable table) {
+    TableMetadata target = table.table().metadata();
     // Until it has files, a target's schema may still be the one that its catalog has numbered.
     if (target.snapshots().stream()
         .allMatch(it -> "0".equals(it.summary().get(TOTAL_DATA_FILES_PROP)))) {
@@ -95,7 +102,7 @@ public record TargetShape(
               && (parent == null || old.findField(parent) != null);
       if (isLacking || (before != null && !mayBecome(before, field.type()))) {
         throw TableRefusal.anotherSchema(
-            name,
+            table,
             schema.findColumnName(field.fieldId()),
             isLacking
                 ? "is new and required"

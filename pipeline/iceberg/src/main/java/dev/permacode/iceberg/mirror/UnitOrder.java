@@ -13,11 +13,15 @@ public final class UnitOrder<U extends View.Unit> {
   private final PinnedTable target;
 
   /** No path is used twice, since an expiry may delete any file that was once removed. */
-  private final String attempt = UUID.randomUUID().toString().replace("-", "");
+  private final String attempt = newAttempt();
 
   UnitOrder(U unit, PinnedTable target) {
     this.unit = unit;
     this.target = target;
+  }
+
+  static String newAttempt() {
+    return UUID.randomUUID().toString().replace("-", "");
   }
 
   public U unit() {

@@ -7,7 +7,7 @@
  * <ul>
  *   <li><b>absent</b>, until a run creates it with its recipe;
  *   <li><b>published</b>, when {@code main} matches some snapshot of the source;
- *   <li><b>staged</b>, when a branch also holds part of the next state, which readers don't see;
+ *   <li><b>staged</b>, when a branch also holds some of the next files, which readers don't see;
  *   <li><b>disturbed</b>, when another program has changed it or its codes have been lost. The next
  *       run mends that, or refuses and says how to go on.
  * </ul>

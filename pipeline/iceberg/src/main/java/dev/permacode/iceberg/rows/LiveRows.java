@@ -94,7 +94,7 @@ final class LiveRows {
    *
    * @param stored counts the rows that are read, whether they are live or not
    */
-  private static CloseableIterable<Record> read(
+  static CloseableIterable<Record> read(
       PinnedTable table, FileScanTask file, SharedDeletes shared, LongAdder stored) {
     TableMetadata metadata = table.metadata();
     // An equality delete may go by a column that has since been dropped.

@@ -100,7 +100,7 @@ public final class UnitOutlet implements Outlet {
   }
 
   /** Writes a data file that appears whole, and outlasts a power failure. */
-  static void store(Location file, Audience audience, Location.Contents contents)
+  public static void store(Location file, Audience audience, Location.Contents contents)
       throws IOException {
     List<Location> folders = LocationFileIO.foldersThatGain(file);
     Objects.requireNonNull(file.parent()).makeLikeParent(audience);

@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.testkit.Cli.Result;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -49,7 +50,7 @@ final class TableBitmapsTest extends TableWorkbench {
         .deleteFromRowFilter(Expressions.lessThan("ts", day(30) + "T00:00:00+00:00"))
         .commit();
     lake.addEvents(3, "spring", "cy", "dee");
-    bitmap("--since", "all").failed(1, "ts_day=" + day(40), "--empty");
+    bitmap("--since", "all").failed(1, "ts_day=" + day(40), "--restate");
     bitmap("--since", "20d").succeeded();
     assertThat(count("--by", "ts_day").out().lines())
         .containsExactly(day(40) + "\t2", day(3) + "\t3");
@@ -86,7 +87,7 @@ final class TableBitmapsTest extends TableWorkbench {
     cli.run(all).succeeded();
     TestLake.deleteEqual(lake.table("events"), "uid", "ann");
     load().succeeded();
-    cli.run(all).failed(1, "--empty");
+    cli.run(all).failed(1, "--restate");
     assertThat(count().out()).isEqualTo("1\n");
     cli.run(all, "--empty", "all").succeeded();
     assertThat(count().out()).isEqualTo("0\n");
@@ -135,20 +136,16 @@ final class TableBitmapsTest extends TableWorkbench {
   }
 
   @Test
-  void aDurationStartsWithAPartitionAndReachesBackToWhereItWasAtTheLastUpdate() {
+  void aDurationStartsWithAPartition() {
     Instant now = Instant.parse("2026-03-20T07:30:00Z");
-    Instant seen = Instant.parse("2026-03-02T09:15:00Z");
-    Instant yesterday = Instant.parse("2026-03-19T00:00:00Z");
+    Type type = Types.TimestampType.withZone();
     Since day = Since.parse("24h");
-    assertThat(day.span(TimePartition.Grain.DAY, now, Optional::empty))
-        .contains(new Since.Span(yesterday, yesterday));
-    assertThat(day.span(TimePartition.Grain.HOUR, now, () -> Optional.of(seen)))
-        .contains(
-            new Since.Span(
-                Instant.parse("2026-03-19T07:00:00Z"), Instant.parse("2026-03-01T09:00:00Z")));
+    assertThat(day.boundOf(4, type, TimePartition.Grain.DAY, now).least())
+        .isEqualTo(TimePartition.valueOf(type, Instant.parse("2026-03-19T00:00:00Z")));
+    assertThat(day.boundOf(4, type, TimePartition.Grain.HOUR, now).least())
+        .isEqualTo(TimePartition.valueOf(type, Instant.parse("2026-03-19T07:00:00Z")));
   }
 
-  /** An empty source has no time, so the run after it catches up as after any outage. */
   @Test
   void partitionsThatHaveLeftTheDurationOnlyGainRows() throws Exception {
     lake.createEvents();

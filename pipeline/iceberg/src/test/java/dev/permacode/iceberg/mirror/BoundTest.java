@@ -2,7 +2,6 @@ package dev.permacode.iceberg.mirror;
 
 import static dev.permacode.iceberg.mirror.ModelLake.EVENTS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,13 +17,17 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 class BoundTest {
-  private static List<String> select(List<FileScanTask> files, String time) {
-    Bound bound = new Bound(1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time)));
-    return files.stream().filter(bound.selector()).map(task -> task.file().location()).toList();
+  private static List<String> select(List<FileScanTask> files, String time, boolean takesAstride) {
+    Bound bound =
+        new Bound(1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time)), takesAstride);
+    return files.stream()
+        .filter(task -> bound.holds(Span.of(task.spec(), task.partition(), 1)))
+        .map(task -> task.file().location())
+        .toList();
   }
 
   @Test
-  void aTimeDividesDaysOnlyAtMidnightAndNullIsEarlier() throws Exception {
+  void onlyADurationTakesInADayThatStartsEarlierAndNullIsEarlierThanAll() throws Exception {
     Schema schema = new Schema(Types.NestedField.optional(1, "ts", Types.TimestampType.withZone()));
     try (ModelLake lake = new ModelLake(false, new Random(1))) {
       PartitionSpec spec = PartitionSpec.builderFor(schema).day("ts").build();
@@ -39,9 +42,11 @@ class BoundTest {
             .commit();
       }
       List<FileScanTask> files = lake.pin(EVENTS).files("main");
-      assertThat(select(files, "1970-01-03T00:00:00Z")).containsExactlyInAnyOrder("2.orc", "3.orc");
-      assertThatThrownBy(() -> select(files, "1970-01-03T00:00:01Z"))
-          .hasMessageContaining("ts_day=1970-01-03 can have values of ts on both sides");
+      assertThat(select(files, "1970-01-03T00:00:00Z", false))
+          .containsExactlyInAnyOrder("2.orc", "3.orc");
+      assertThat(select(files, "1970-01-03T00:00:01Z", false)).containsExactly("3.orc");
+      assertThat(select(files, "1970-01-03T23:59:59Z", true))
+          .containsExactlyInAnyOrder("2.orc", "3.orc");
     }
   }
 }

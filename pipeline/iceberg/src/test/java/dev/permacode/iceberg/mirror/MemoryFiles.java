@@ -1,10 +1,20 @@
 package dev.permacode.iceberg.mirror;
 
+import dev.permacode.iceberg.io.LocationFileIO;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -39,6 +49,36 @@ final class MemoryFiles implements FileIO {
   @Override
   public InputFile newInputFile(String path) {
     return find(path).file.toInputFile();
+  }
+
+  /** While it is set, the product's own reader is given this manifest without its last byte. */
+  volatile String cutManifest = "";
+
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    if (!manifest.path().equals(cutManifest)) {
+      return FileIO.super.newInputFile(manifest);
+    }
+    try (InputStream whole = newInputFile(manifest.path()).newStream()) {
+      Path cut = Files.createTempFile("cut-", ".avro");
+      try {
+        Files.write(cut, whole.readNBytes((int) manifest.length() - 1));
+        InvocationHandler moved =
+            (_, method, words) ->
+                method.getName().equals("path") ? cut.toString() : method.invoke(manifest, words);
+        Object entry =
+            Proxy.newProxyInstance(
+                ManifestFile.class.getClassLoader(), new Class<?>[] {ManifestFile.class}, moved);
+        try (InputStream in =
+            new LocationFileIO(Map.of()).newInputFile((ManifestFile) entry).newStream()) {
+          return new InMemoryInputFile(manifest.path(), in.readAllBytes());
+        }
+      } finally {
+        Files.delete(cut);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -7,7 +7,9 @@ import static dev.permacode.iceberg.mirror.ModelCommand.LOAD;
 import static dev.permacode.iceberg.mirror.ModelPromises.same;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.mirror.Mirror.Outcome;
+import dev.permacode.iceberg.mirror.ModelCommand.Words;
 import dev.permacode.iceberg.mirror.ModelDictionary.Edition;
 import dev.permacode.iceberg.mirror.ModelPromises.Sight;
 import java.io.IOException;
@@ -16,6 +18,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
@@ -32,6 +38,10 @@ public final class MirrorModel {
   private static final int EVENTS = 60;
   private static final int DEEPEST_RIVAL = 3;
   private static final int LINES_SHOWN = 60;
+  private static final int MOST_REFUSALS = 8;
+
+  /** For a branch and a shape. */
+  private static final int SPARE_STEPS = 6;
 
   /** An error, so that nothing in the rule can catch it. */
   private static final class Crash extends Error {
@@ -41,10 +51,6 @@ public final class MirrorModel {
   private final Random random;
   private final ModelLake lake;
   private final boolean daily;
-
-  /** In some seeds, each bounded run also adds to so many days before its bound. */
-  private final int daysCaughtUp;
-
   private final ModelCommand second;
   private final OtherPrograms others;
   private final ModelPromises promises;
@@ -58,9 +64,8 @@ public final class MirrorModel {
     this.lake = lake;
     daily = seed / 2 % 3 > 0;
     second = List.of(BITMAP, ENCODE, BITMAP, DECODE).get((int) (seed / 2 % 4));
-    daysCaughtUp = daily && seed / 8 % 8 == 7 ? 2 : 0;
     others = new OtherPrograms(lake, random, daily, this::note);
-    promises = new ModelPromises(lake, daily, daysCaughtUp, this::note);
+    promises = new ModelPromises(lake, daily, this::note);
   }
 
   /** Returns what happened, a line for each thing, or fails with the last of those lines. */
@@ -124,14 +129,14 @@ public final class MirrorModel {
 
   private void editTarget(ModelCommand command) {
     if (others.editTarget(command, depth == 0 && lateCommits.isEmpty())) {
-      promises.forgetOrder(command);
+      promises.noteRollback(command);
     }
   }
 
   /** One run of the rule. If it is troubled, its commits go astray and other things happen. */
   private final class CheckedRun {
     private final ModelCommand command;
-    private final Bound bound;
+    private final Words words;
     private final Mirror.Options options;
     private final boolean troubled;
     private final Mirror<?> mirror;
@@ -139,28 +144,48 @@ public final class MirrorModel {
     private Edition atStart;
     private Sight saw;
 
-    CheckedRun(ModelCommand command, Bound bound, Mirror.Options options, boolean troubled) {
+    /** Only the rule sees it cut, and not the model's checks. */
+    private String cutManifest = "";
+
+    /** Is called twice for each step's files. */
+    private Runnable whileMaking = this::pause;
+
+    CheckedRun(ModelCommand command, Words words, Mirror.Options options, boolean troubled) {
       this.command = command;
-      this.bound = bound;
+      this.words = words;
       this.options = options;
       this.troubled = troubled;
       var catalog = new HookedCatalog(lake.catalog, this::pause, (_, send) -> commit(send));
       mirror = command.mirror(catalog, this::look, options);
     }
 
-    private View<?> look() {
+    private View<?> look(UnaryOperator<PinnedTable> held) {
+      lake.files.cutManifest = "";
       loaded = lake.has(command.target()) ? lake.table(command.target()) : null;
       pause();
-      Bound reach =
-          bound.equals(Bound.ALL)
-              ? bound
-              : new Bound(bound.fieldId(), bound.least() - daysCaughtUp);
-      View<?> view = command.view(lake, bound, reach, daily, this::pause);
-      Edition seen = lake.dictionary.at(view.mark().toString());
+      PinnedTable fresh = lake.pin(command.source());
+      PinnedTable source = held.apply(fresh);
+      Edition seen =
+          command == BITMAP
+              ? lake.dictionary.at(new MirroredTable(source).markOf(List.of()).toString())
+              : lake.dictionary.latest();
+      Words said =
+          new Words(words.bound(), words.saysSince(), words.vouches() && mayVouch(command, seen));
+      View<?> view = command.view(lake, source, said, daily, () -> whileMaking.run());
       atStart = atStart == null ? seen : atStart;
-      List<ModelRow> source = lake.tables.rows(lake.table(command.source()));
-      saw = new Sight(command, bound, options, ++clock, source, atStart, seen);
+      saw =
+          source == fresh
+              ? new Sight(
+                  command,
+                  said,
+                  options,
+                  ++clock,
+                  lake.tables.rows(lake.table(command.source())),
+                  atStart,
+                  seen)
+              : new Sight(command, said, options, saw.clock(), saw.source(), atStart, seen);
       pause();
+      lake.files.cutManifest = cutManifest;
       return view;
     }
 
@@ -170,7 +195,7 @@ public final class MirrorModel {
       // If anything happened meanwhile, the target that the step saw may have expired.
       if (outcome == Outcome.UP_TO_DATE && log.size() == happened) {
         note("up to date");
-        promises.checkUpToDate(saw, loaded);
+        promises.checkUpToDate(saw, loaded, mirror.resultOf(outcome).warnings());
       }
       return outcome;
     }
@@ -203,6 +228,7 @@ public final class MirrorModel {
 
     private void commit(Runnable send) {
       Sight then = saw;
+      lake.files.cutManifest = "";
       Runnable land = () -> promises.checkCommit(then, send);
       switch (troubled ? random.nextInt(20) : -1) {
         case 0 -> {
@@ -229,6 +255,26 @@ public final class MirrorModel {
     }
   }
 
+  /** The user vouches for no wrong code, but can't be expected to know of retired ones. */
+  private boolean mayVouch(ModelCommand command, Edition now) {
+    if (!lake.has(command.target())) {
+      return false;
+    }
+    Table target = lake.table(command.target());
+    String mark = target.properties().get(MirroredTable.MARK);
+    boolean endsRetired =
+        mark != null
+            && now.hasRetired(lake.dictionary.at(mark).mark().size())
+            && !lake.dictionary.at(mark).leadsTo(now);
+    return target.currentSnapshot() != null
+        && lake.tables.rows(target).stream()
+            .filter(row -> row.code() != null)
+            .allMatch(
+                row ->
+                    row.user().equals(now.valueOf(row.code()))
+                        || (endsRetired && now.hasRetired(row.code())));
+  }
+
   private void landLate(Runnable land) {
     try {
       land.run();
@@ -241,20 +287,23 @@ public final class MirrorModel {
     if (!lake.has(command.source())) {
       return;
     }
-    int boundsInTen = command == DECODE ? 1 : daily ? 7 : command == BITMAP ? 0 : 3;
+    int boundsInTen = command == DECODE ? 1 : daily ? 7 : 3;
     Bound bound =
         random.nextInt(10) < boundsInTen
             ? new Bound(ModelRow.DAY, others.today() - random.nextInt(3))
             : Bound.ALL;
-    Set<String> mayEmpty = everyPartition();
-    mayEmpty.removeIf(_ -> random.nextBoolean());
+    boolean saysSince = !bound.equals(Bound.ALL) || (command != DECODE && random.nextBoolean());
+    Words words = new Words(bound, saysSince, random.nextInt(4) == 0);
+    Set<String> restate = everyPartition();
+    boolean restatesAny = random.nextInt(6) == 0;
+    restate.removeIf(_ -> !restatesAny || random.nextBoolean());
     long stepBytes = random.nextInt(3) > 0 ? 1 + random.nextInt(1500) : Long.MAX_VALUE;
-    var options = new Mirror.Options(stepBytes, random.nextInt(3) > 0, mayEmpty);
+    var options = new Mirror.Options(stepBytes, random.nextInt(3) > 0, restate);
     note(depth == 0 ? "run" : "run inside a run");
-    note("(" + command + " " + bound + " " + options + ")");
+    note("(" + command + " " + words + " " + options + ")");
     depth++;
     try {
-      CheckedRun run = new CheckedRun(command, bound, options, true);
+      CheckedRun run = new CheckedRun(command, words, options, true);
       for (int steps = 1 + random.nextInt(8); steps > 0 && run.step() == Outcome.AGAIN; steps--) {
         if (random.nextInt(5) == 0) {
           editTarget(command);
@@ -266,7 +315,8 @@ public final class MirrorModel {
       // Nothing is cleaned up.
     } catch (TableRefusal refusal) {
       note("refused: " + refusal.reason());
-      promises.checkRefusal(bound, refusal);
+      ModelPromises.check(
+          refusal.reason() != TableRefusal.Reason.CATALOG_FORBIDS, "a sound catalog is blamed");
     } catch (PermacodeException e) {
       ModelPromises.check(e.getMessage().contains("tries in a row"), e.getMessage());
       note("gave up");
@@ -279,53 +329,185 @@ public final class MirrorModel {
     Set<String> names = new TreeSet<>(Set.of("all"));
     for (int day = 0; day <= others.today(); day++) {
       names.add("day=" + day);
+      names.add("pair=" + day);
     }
     return names;
   }
 
-  /** Runs in peace with no bound, and answers refusals as their messages advise. */
-  private Mirror.Result calmRun(ModelCommand command) {
-    boolean rebuild = false;
-    Set<String> mayEmpty = Set.of();
-    for (int tries = 0; tries < 4; tries++) {
-      long stepBytes = random.nextInt(3) == 0 ? 3000 : Long.MAX_VALUE;
-      var options = new Mirror.Options(stepBytes, rebuild, mayEmpty);
-      try {
-        return new CheckedRun(command, Bound.ALL, options, false).mirror.run();
-      } catch (TableRefusal refusal) {
-        note("refused: " + refusal.reason());
-        switch (refusal.reason()) {
-          case ANOTHER_RECIPE -> {
-            lake.catalog.dropTable(command.target().identifier(), false);
-            promises.forgetOrder(command);
-          }
-          case CHANGED_BY_OTHERS, LOST_HISTORY -> rebuild = true;
-          case WOULD_EMPTY_PARTITIONS -> mayEmpty = everyPartition();
-          default -> throw refusal;
+  /** A person who runs a command in peace, and does what each refusal says, word for word. */
+  private final class Person {
+    private final ModelCommand command;
+    private Words words;
+    private boolean rebuild;
+    private Set<String> restate = Set.of();
+
+    Person(ModelCommand command, Words words) {
+      this.command = command;
+      this.words = words;
+    }
+
+    CheckedRun newRun(long stepBytes) {
+      return new CheckedRun(command, words, new Mirror.Options(stepBytes, rebuild, restate), false);
+    }
+
+    Mirror.Result run() {
+      for (int tries = 0; tries < MOST_REFUSALS; tries++) {
+        try {
+          return newRun(random.nextInt(3) == 0 ? 3000 : Long.MAX_VALUE).mirror.run();
+        } catch (TableRefusal refusal) {
+          note("refused: " + refusal.reason());
+          note("(" + refusal.getMessage().replaceAll("[-0-9a-f]{15,}", "ID") + ")");
+          follow(refusal.getMessage());
         }
       }
+      throw new AssertionError("a run is refused for ever");
     }
-    throw new AssertionError("a run is refused for ever");
+
+    private void follow(String advice) {
+      ModelPromises.check(
+          !promises.hasOnlyRecords(command) || !advice.matches(".*\\b(drop|delete)\\b.*"),
+          "the advice loses the only record: " + advice);
+      Matcher snapshot = Pattern.compile("roll it back to snapshot (\\d+)").matcher(advice);
+      Matcher since = Pattern.compile("--since (\\d+|all)").matcher(advice);
+      if (advice.contains("add --rebuild") && !rebuild) {
+        rebuild = true;
+      } else if (snapshot.find() && (words.vouches() || random.nextBoolean())) {
+        note("advice: roll back");
+        lake.table(command.target())
+            .manageSnapshots()
+            .rollbackTo(Long.parseLong(snapshot.group(1)))
+            .commit();
+      } else if (advice.contains("add --assume-same") && !words.vouches()) {
+        note("advice: vouch");
+        words = new Words(words.bound(), words.saysSince(), true);
+      } else if (since.find()) {
+        note("advice: another --since");
+        Bound bound =
+            since.group(1).equals("all")
+                ? Bound.ALL
+                : new Bound(ModelRow.DAY, Long.parseLong(since.group(1)));
+        words = new Words(bound, true, words.vouches());
+      } else if (advice.matches(".*[Nn]ame another output.*")) {
+        // The model has one name for a command's target, so it forgets the table that is kept.
+        note("advice: another output");
+        lake.catalog.dropTable(command.target().identifier(), false);
+        promises.noteNewTable(command);
+      } else if (advice.contains("add --assume-same")) {
+        // Nobody could vouch for this one, and no snapshot is left.
+        note("no way back");
+        lake.catalog.dropTable(command.target().identifier(), false);
+        promises.noteNewTable(command);
+      } else {
+        throw new AssertionError("a refusal has no way on: " + advice);
+      }
+    }
   }
 
   private void settle() {
     note("settle");
     for (ModelCommand command : List.of(LOAD, second)) {
-      calmRun(command);
-      if (command != BITMAP) {
+      boolean saysSince = command != DECODE && random.nextInt(4) > 0;
+      Bound bound =
+          saysSince && daily && random.nextBoolean()
+              ? new Bound(ModelRow.DAY, others.today() - 1)
+              : Bound.ALL;
+      Person person = new Person(command, new Words(bound, saysSince, false));
+      boolean wantsACopy = random.nextInt(4) == 0;
+      person.restate = wantsACopy ? everyPartition() : Set.of();
+      var _ = person.run();
+      if (command != BITMAP && (wantsACopy || !person.words.saysSince())) {
         promises.checkCopy(command);
       }
-      var again = new CheckedRun(command, Bound.ALL, new Mirror.Options(1, false, Set.of()), false);
-      same(Outcome.UP_TO_DATE, again.step(), "a second run");
+      person.rebuild = false;
+      same(Outcome.UP_TO_DATE, person.newRun(1).step(), "a second run");
     }
-    if (random.nextInt(3) == 0) {
-      // With no history left in either table, an append still costs only its own files.
-      ModelTables.expire(lake.table(LOAD.source()));
-      ModelTables.expire(lake.table(LOAD.target()));
-      int before = lake.tables.tasks(lake.table(LOAD.source())).size();
-      others.appendToSource();
-      int added = lake.tables.tasks(lake.table(LOAD.source())).size() - before;
-      same(new Mirror.Result(true, added, 0, 0), calmRun(LOAD), "the work of an append");
+    switch (random.nextInt(6)) {
+      case 0, 1 -> appendWithNoHistory();
+      case 2 -> runBesideABusySource(second == DECODE ? DECODE : LOAD);
+      case 3 -> runBesideAFollower();
+      case 4 -> runWithACutManifest();
+      default -> {}
     }
+  }
+
+  /** The run is refused, or has no need of that manifest. The next check sees if it lost rows. */
+  private void runWithACutManifest() {
+    CheckedRun run = longRun(LOAD);
+    Table table = lake.table(random.nextBoolean() ? LOAD.source() : LOAD.target());
+    List<FileScanTask> files = lake.tables.tasks(table);
+    if (files.isEmpty()) {
+      return;
+    }
+    run.cutManifest = files.getFirst().file().manifestLocation();
+    try {
+      var _ = run.mirror.run();
+    } catch (PermacodeException refusal) {
+      ModelPromises.check(
+          refusal.getMessage().contains("Put back the whole"), refusal.getMessage());
+      note("refused: a cut manifest");
+    } finally {
+      lake.files.cutManifest = "";
+    }
+  }
+
+  /** With no history left in either table, an append still costs only its own files. */
+  private void appendWithNoHistory() {
+    ModelTables.expire(lake.table(LOAD.source()));
+    ModelTables.expire(lake.table(LOAD.target()));
+    Person person = new Person(LOAD, Words.since(Bound.ALL));
+    person.restate = everyPartition();
+    var _ = person.run();
+    int before = lake.tables.tasks(lake.table(LOAD.source())).size();
+    others.appendToSource();
+    int added = lake.tables.tasks(lake.table(LOAD.source())).size() - before;
+    same(
+        new Mirror.Result(true, added, 0, 0, 0, List.of()),
+        new Person(LOAD, Words.since(Bound.ALL)).run(),
+        "the work of an append");
+  }
+
+  /** A run that must make every file again, one in each step. */
+  private CheckedRun longRun(ModelCommand command) {
+    lake.tables.compact(lake.table(LOAD.source()), _ -> true);
+    others.eraseANewValue();
+    Person person = new Person(command, new Words(Bound.ALL, command != DECODE, false));
+    person.restate = everyPartition();
+    return person.newRun(1);
+  }
+
+  private void checkEnds(CheckedRun run, int mostSteps, String beside) {
+    for (int steps = 0; run.step() == Outcome.AGAIN; steps++) {
+      ModelPromises.check(steps < mostSteps, "a run never ends beside " + beside);
+    }
+    note("a run ends beside " + beside);
+  }
+
+  private void runBesideABusySource(ModelCommand command) {
+    CheckedRun run = longRun(command);
+    int files = lake.tables.tasks(lake.table(command.source())).size();
+    run.whileMaking =
+        () -> {
+          others.deleteAUser();
+          others.eraseANewValue();
+        };
+    checkEnds(run, files + SPARE_STEPS, "a busy source");
+  }
+
+  /** The follower's source gains rows whenever the other run has staged a step. */
+  private void runBesideAFollower() {
+    if (!daily) {
+      return;
+    }
+    CheckedRun run = longRun(LOAD);
+    int files = lake.tables.tasks(lake.table(LOAD.source())).size();
+    Person follower = new Person(LOAD, Words.since(new Bound(ModelRow.DAY, others.today() + 1)));
+    run.whileMaking =
+        () -> {
+          if (lake.tables.stagedFiles(lake.table(LOAD.target())) > 0) {
+            others.appendToSource();
+            var _ = follower.run();
+          }
+        };
+    checkEnds(run, files + SPARE_STEPS + 5, "a follower");
   }
 }

@@ -50,7 +50,12 @@ class MirrorModelTest {
             "dictionary: import",
             "dictionary: rename",
             "dictionary: restore",
-            "refused: LOST_OUTSIDE_THE_BOUND",
-            "refused: WOULD_EMPTY_PARTITIONS");
+            "backfill",
+            "a run ends beside a busy source",
+            "a run ends beside a follower",
+            "refused: a cut manifest",
+            "kept from retention",
+            "advice: another --since",
+            "refused: MAY_BE_RETENTION");
   }
 }

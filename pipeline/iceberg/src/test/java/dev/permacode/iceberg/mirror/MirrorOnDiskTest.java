@@ -106,7 +106,7 @@ class MirrorOnDiskTest {
   private static boolean succeeds(CatalogSettings settings) throws Exception {
     try (TableCatalog own = TableCatalog.open(settings)) {
       var options = new Mirror.Options(2, false, Set.of());
-      new Mirror<>(own, CODED, () -> new CountsOnly(own.load(EVENTS)), options).run();
+      new Mirror<>(own, CODED, held -> new CountsOnly(held.apply(own.load(EVENTS))), options).run();
       return true;
     } catch (PermacodeException e) {
       assertThat(e).hasMessageContaining("tries in a row");

@@ -18,6 +18,7 @@ import dev.permacode.formats.TableFields;
 import dev.permacode.iceberg.catalog.PinnedTable;
 import dev.permacode.iceberg.mirror.Mirror.Options;
 import dev.permacode.iceberg.mirror.Mirror.Result;
+import dev.permacode.iceberg.mirror.ModelCommand.Words;
 import dev.permacode.iceberg.mirror.TableRefusal.Reason;
 import java.io.IOException;
 import java.util.List;
@@ -53,7 +54,10 @@ class MirrorTest {
   private static final Options IN_STEPS = new Options(1, false, Set.of());
   private static final Options REBUILD = new Options(Long.MAX_VALUE, true, Set.of());
 
+  private static final Words SINCE_ALL = new Words(Bound.ALL, true, false);
+
   private ModelLake lake;
+  private long rowIds;
   private BiConsumer<TableMetadata, Runnable> commits = (_, send) -> send.run();
   private Runnable whileMaking = () -> {};
 
@@ -73,15 +77,33 @@ class MirrorTest {
   }
 
   private void append(int day, String user) {
-    ModelRow row = new ModelRow(Map.of(ID, 1L, USER, user, DAY, day, CAMPAIGN, 1));
+    ModelRow row = new ModelRow(Map.of(ID, ++rowIds, USER, user, DAY, day, CAMPAIGN, 1));
     lake.tables.append(lake.table(EVENTS), "main", List.of(row));
   }
 
-  private Result run(ModelCommand command, Bound bound, Options options) {
+  private Result run(ModelCommand command, Words words, Options options) {
     var catalog = new HookedCatalog(lake.catalog, () -> {}, commits);
     return command
-        .mirror(catalog, () -> command.view(lake, bound, true, whileMaking), options)
+        .mirror(
+            catalog,
+            held ->
+                command.view(
+                    lake, held.apply(lake.pin(command.source())), words, true, whileMaking),
+            options)
         .run();
+  }
+
+  private Result run(ModelCommand command, Bound bound, Options options) {
+    return run(command, Words.since(bound), options);
+  }
+
+  private static Result did(int made, int removed, int ofOthers) {
+    return new Result(made + removed > 0, made, removed, ofOthers, 0, List.of());
+  }
+
+  private void delete(String... users) {
+    lake.tables.deleteByCopying(
+        lake.table(EVENTS), row -> List.of(users).contains(row.user()), List.of());
   }
 
   private Result run(ModelCommand command) {
@@ -106,56 +128,185 @@ class MirrorTest {
     assertThat(refusal.reason()).isEqualTo(reason);
   }
 
-  private Result catchUp(ModelCommand command, int reach, int bound) {
-    return command
-        .mirror(
-            lake.catalog,
-            () -> command.view(lake, since(bound), since(reach), true, () -> {}),
-            PLAIN)
-        .run();
+  @Test
+  void daysBeforeTheBoundGainRowsAndLoseNone() {
+    run(LOAD, since(3), PLAIN);
+    run(BITMAP, since(3), PLAIN);
+    delete("a");
+    append(0, "backfilled");
+    append(2, "late");
+    assertThat(run(LOAD, since(3), PLAIN).partitionsKept()).isOne();
+    run(BITMAP, since(3), PLAIN);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c", "backfilled", "late");
+    assertThat(users(BITMAP)).containsExactlyInAnyOrderElementsOf(users(LOAD));
   }
 
   @Test
-  void daysThatHaveLeftTheBoundGainRowsAndLoseNone() {
-    run(LOAD);
-    run(BITMAP);
-    lake.tables.deleteByCopying(lake.table(EVENTS), row -> row.user().equals("a"), List.of());
-    catchUp(LOAD, 1, 3);
-    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
-
-    // A run that saw a lagging source doesn't end the catching up.
-    catchUp(BITMAP, 1, 3);
-    append(1, "late");
-    run(LOAD);
-    catchUp(BITMAP, 1, 3);
-    assertThat(users(BITMAP)).containsExactlyInAnyOrder("a", "b", "c", "late");
-  }
-
-  @Test
-  void aCopyIsRefusedIfWhatThoseDaysGainMayBeTheirOwnRowsAgain() {
-    run(LOAD);
+  void aCopyIsRefusedIfADayLeavesTheBoundWithRowsThatCannotBeToldFromItsOwn() {
+    run(LOAD, since(2), PLAIN);
     append(2, "late");
     lake.tables.compact(lake.table(EVENTS), _ -> true);
     assertRefused(
-        () -> catchUp(LOAD, 2, 3), Reason.CANNOT_CATCH_UP, ": day=2.", "a time as --since");
+        () -> run(LOAD, since(3), PLAIN), Reason.CANNOT_CATCH_UP, ": day=2.", "--since 2 ");
     run(LOAD, since(2), PLAIN);
-    catchUp(LOAD, 1, 3);
     assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c", "late");
   }
 
   @Test
-  void soIsOneThatSawThoseRowsGoInAnEarlierRun() {
-    run(LOAD);
-    lake.tables.deleteByCopying(lake.table(EVENTS), row -> row.user().equals("b"), List.of());
-    catchUp(LOAD, 2, 3);
+  void ofAnOlderSuchDayEachRunWarns() {
+    run(LOAD, since(3), PLAIN);
+    delete("b");
+    run(LOAD, since(3), PLAIN);
     append(2, "b");
-    assertRefused(() -> catchUp(LOAD, 2, 3), Reason.CANNOT_CATCH_UP, ": day=2.");
+    append(2, "late");
+    for (int i = 0; i < 2; i++) {
+      assertThat(run(LOAD, since(3), PLAIN).warnings())
+          .singleElement()
+          .asString()
+          .contains("left out", ": day=2.", "--since 2 ");
+      assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
+    }
+    assertThat(run(LOAD, since(2), PLAIN).warnings()).isEmpty();
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c", "late");
+  }
+
+  @Test
+  void aDeleteInADayThatHasJustLeftTheBoundStopsNothing() {
+    append(2, "heavy");
+    append(3, "heavy");
+    lake.tables.compact(lake.table(EVENTS), _ -> true);
+    run(LOAD, since(2), PLAIN);
+    delete("heavy");
+    append(3, "new");
+    assertThat(run(LOAD, since(3), PLAIN).warnings()).isEmpty();
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "heavy", "c", "new");
+  }
+
+  @Test
+  void theOldestDayFollowsADeleteButNotTheLossOfItsEarliestRow() {
+    append(1, "second");
+    append(1, "third");
+    run(LOAD);
+    run(BITMAP, since(0), PLAIN);
+    delete("second");
+    run(LOAD);
+    run(BITMAP, since(0), PLAIN);
+    assertThat(users(BITMAP)).containsExactlyInAnyOrder("a", "third", "b", "c");
+
+    delete("a");
+    run(LOAD);
+    assertRefused(
+        () -> run(BITMAP, since(0), PLAIN), Reason.MAY_BE_RETENTION, ": day=1.", "--since 2.");
+    run(BITMAP, since(2), PLAIN);
+    assertThat(run(BITMAP).warnings()).singleElement().asString().contains(": day=1.");
+    assertThat(users(BITMAP)).contains("a");
+    run(BITMAP, since(2), new Options(1, false, Set.of("day=1")));
+    assertThat(users(BITMAP)).containsExactlyInAnyOrder("third", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLateRowDoesNotHideRetention(int itsDay) {
+    append(3, "d");
+    run(LOAD, since(4), PLAIN);
+    delete("a", "b", "c");
+    append(itsDay, "late");
+    for (int i = 0; i < 2; i++) {
+      append(4, "new" + i);
+      run(LOAD, SINCE_ALL, PLAIN);
+      assertThat(users(LOAD)).contains("a", "b", "c", "d");
+    }
+  }
+
+  @Test
+  void aCopyThatHasKeptDaysIsNotMadeExactUnasked() {
+    run(LOAD, since(3), PLAIN);
+    delete("a");
+    run(LOAD, since(3), PLAIN);
+    assertRefused(() -> run(LOAD), Reason.MAY_BE_RETENTION, ": day=1.", "--restate");
+    run(LOAD, Bound.ALL, new Options(1, false, Set.of("day=1")));
+    delete("b");
+    run(LOAD);
+    assertThat(users(LOAD)).containsExactly("c");
+  }
+
+  @Test
+  void aRunWithNothingToDoLeavesAWiderRunsStepsAlone() {
+    run(LOAD, since(4), PLAIN);
+    lake.tables.compact(lake.table(EVENTS), _ -> true);
+    run(LOAD, since(4), PLAIN);
+    whileMaking = () -> assertThat(run(LOAD, since(4), PLAIN).changed()).isFalse();
+    assertThat(run(LOAD, SINCE_ALL, IN_STEPS)).isEqualTo(did(3, 3, 0));
+  }
+
+  @Test
+  void aWiderRunEndsBesideABusyFollowerAndMakesFewFilesTwice() {
+    run(LOAD, since(4), PLAIN);
+    for (int day = 1; day <= 3; day++) {
+      append(day, "more" + day);
+    }
+    run(LOAD, since(4), PLAIN);
+    lake.tables.compact(lake.table(EVENTS), _ -> true);
+    Runnable follower =
+        new Runnable() {
+          private int calls;
+
+          @Override
+          public void run() {
+            assertThat(++calls).as("calls while files are made").isLessThanOrEqualTo(10);
+            whileMaking = () -> {};
+            append(4, "new" + calls);
+            MirrorTest.this.run(LOAD, since(4), PLAIN);
+            whileMaking = this;
+          }
+        };
+    whileMaking = follower;
+    assertThat(run(LOAD, SINCE_ALL, IN_STEPS).filesRemoved()).isEqualTo(6);
+    assertThat(users(LOAD))
+        .containsExactlyInAnyOrderElementsOf(
+            lake.tables.rows(lake.table(EVENTS)).stream().map(ModelRow::user).toList());
+  }
+
+  @Test
+  void aRunPublishesTheSnapshotThatItBeganWith() {
+    whileMaking =
+        () -> {
+          assertThat(rowIds).as("rows added during one run").isLessThan(12);
+          append(3, "d" + rowIds);
+          lake.tables.compact(lake.table(EVENTS), _ -> true);
+        };
+    assertThat(run(LOAD, Bound.ALL, IN_STEPS)).isEqualTo(did(3, 0, 0));
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
+  void steadyErasuresLetADecodeEndAndTheNextRunTakesThemIn() {
+    run(LOAD);
+    lake.dictionary.erase("a");
+    whileMaking =
+        () -> {
+          assertThat(++rowIds).as("erasures during one run").isLessThan(12);
+          lake.dictionary.load(List.of("gone" + rowIds));
+          lake.dictionary.erase("gone" + rowIds);
+          lake.dictionary.erase("b");
+        };
+    assertThat(run(DECODE, Bound.ALL, IN_STEPS)).isEqualTo(did(3, 0, 0));
+    assertThat(decoded()).doesNotContain("a");
+    whileMaking = () -> {};
+    assertThat(run(DECODE)).isEqualTo(did(3, 3, 0));
+    assertThat(decoded()).containsExactlyInAnyOrder(null, null, "c");
+  }
+
+  private List<Object> decoded() {
+    return lake.tables.rows(target(DECODE)).stream()
+        .map(row -> row.cells().get(ModelRow.DECODED))
+        .toList();
   }
 
   @Test
   void aKilledRunsWiderBoundRemovesNothingThatRetentionHasReachedSince() {
     append(1, "early");
-    run(LOAD);
+    run(LOAD, since(1), PLAIN);
     append(2, "d");
     append(3, "e");
     whileMaking =
@@ -178,14 +329,14 @@ class MirrorTest {
     lake.dictionary.swapNames();
     assertRefused(() -> run(LOAD, Bound.ALL, REBUILD), Reason.ANOTHER_RECIPE, "dictionaries");
     lake.dictionary.swapNames();
-    assertThat(run(LOAD)).isEqualTo(new Result(false, 0, 0, 0));
+    assertThat(run(LOAD)).isEqualTo(did(0, 0, 0));
   }
 
   @Test
   void othersCompactionIsUndoneAndTheirChangesNeedLeave() {
     run(LOAD);
     lake.tables.compact(target(LOAD), task -> task.partition().get(0, Integer.class) == 1);
-    assertThat(run(LOAD)).isEqualTo(new Result(true, 1, 1, 1));
+    assertThat(run(LOAD)).isEqualTo(did(1, 1, 1));
     lake.tables.deleteByCopying(target(LOAD), row -> row.user().equals("b"), List.of());
     lake.tables.compact(target(LOAD), _ -> true);
     assertRefused(() -> run(LOAD), Reason.CHANGED_BY_OTHERS, "--rebuild");
@@ -201,17 +352,31 @@ class MirrorTest {
 
   @Test
   void aRebuildDoesNotVouchForOthersRowsThatItLeavesAlone() {
-    run(LOAD);
+    run(LOAD, since(1), PLAIN);
     insertIntoTheTarget(1);
-    assertRefused(() -> run(LOAD, since(2), REBUILD), Reason.CHANGED_OUTSIDE_THE_BOUND, ": day=1.");
+    assertRefused(() -> run(LOAD, since(2), REBUILD), Reason.CANNOT_UNDO, "day=1");
     lake.tables.compact(target(LOAD), _ -> true);
-    assertRefused(() -> run(LOAD, since(2), REBUILD), Reason.CHANGED_OUTSIDE_THE_BOUND, ": day=1.");
+    assertRefused(() -> run(LOAD, since(2), REBUILD), Reason.CANNOT_UNDO, "day=1");
     run(LOAD, since(1), REBUILD);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
+  }
 
-    // The target's own retention stands in nobody's way.
-    lake.tables.deleteByCopying(target(LOAD), row -> row.number(DAY) == 1, List.of());
-    insertIntoTheTarget(3);
-    run(LOAD, since(2), REBUILD);
+  @Test
+  void aRebuildPutsBackWhatOthersDeletedOrNamesTheSnapshotThatHasIt() {
+    run(LOAD, since(3), PLAIN);
+    delete("a");
+    run(LOAD, since(3), PLAIN);
+    long whole = target(LOAD).currentSnapshot().snapshotId();
+    lake.tables.deleteByCopying(target(LOAD), row -> row.number(DAY) < 3, List.of());
+    assertRefused(
+        () -> run(LOAD, since(3), REBUILD), Reason.CANNOT_UNDO, ": day=1.", "snapshot " + whole);
+    target(LOAD).manageSnapshots().rollbackTo(whole).commit();
+    run(LOAD, since(3), PLAIN);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
+
+    // This is how a user is deleted from a day that has outlived its events.
+    lake.tables.deleteByCopying(target(LOAD), row -> row.number(DAY) < 3, List.of());
+    run(LOAD, new Words(since(3), true, true), REBUILD);
     assertThat(users(LOAD)).containsExactlyInAnyOrder("b", "c");
   }
 
@@ -221,7 +386,7 @@ class MirrorTest {
     Table coded = target(LOAD);
     coded.manageSnapshots().rollbackTo(coded.currentSnapshot().parentId()).commit();
     assertThat(new MirroredTable(lake.pin(LOAD.target())).wasChangedByOthers()).isTrue();
-    assertRefused(() -> run(LOAD, since(3), REBUILD), Reason.CHANGED_OUTSIDE_THE_BOUND, "middle");
+    assertRefused(() -> run(LOAD, since(3), PLAIN), Reason.CHANGED_BY_OTHERS, "--rebuild");
     assertThat(run(LOAD, Bound.ALL, REBUILD).filesMade()).isEqualTo(1);
     assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
   }
@@ -255,7 +420,7 @@ class MirrorTest {
     lake.tables.deleteByCopying(lake.table(EVENTS), _ -> true, List.of());
     append(3, "e");
     lake.table(EVENTS).updateSchema().deleteColumn("campaign").commit();
-    run(LOAD, since(2), PLAIN);
+    run(LOAD);
     assertThat(users(LOAD)).containsExactly("e");
     assertThat(target(LOAD).spec().compatibleWith(lake.table(EVENTS).spec())).isTrue();
   }
@@ -286,7 +451,7 @@ class MirrorTest {
     Table events = lake.table(EVENTS);
     lake.tables.deleteAt(events, lake.tables.tasks(events).getFirst(), 0);
     run(LOAD);
-    assertRefused(() -> run(BITMAP), Reason.WOULD_EMPTY_PARTITIONS, "record: day=1.");
+    assertRefused(() -> run(BITMAP), Reason.MAY_BE_RETENTION, "record: day=1.");
     run(BITMAP, since(2), PLAIN);
     assertThat(users(BITMAP)).containsExactlyInAnyOrder("a", "b", "c");
     run(BITMAP, Bound.ALL, new Options(1, false, Set.of("day=1")));
@@ -300,9 +465,37 @@ class MirrorTest {
     run(LOAD);
     lake.dictionary.restore(1, true);
     assertRefused(() -> run(LOAD), Reason.LOST_HISTORY, "--rebuild");
-    assertRefused(() -> run(LOAD, since(4), REBUILD), Reason.LOST_OUTSIDE_THE_BOUND, ": day=3.");
-    assertThat(run(LOAD, since(3), REBUILD)).isEqualTo(new Result(true, 1, 1, 0));
-    assertThat(run(LOAD, Bound.ALL, REBUILD).changed()).isFalse();
+    assertThat(run(LOAD, since(4), REBUILD)).isEqualTo(did(1, 1, 0));
+    assertThat(run(LOAD, SINCE_ALL, REBUILD).changed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theUserCanVouchForKeptDaysOnlyIfNoCodeIsRetired(boolean retires) {
+    run(LOAD);
+    run(BITMAP, since(3), PLAIN);
+    delete("a");
+    if (retires) {
+      lake.dictionary.restore(1, true);
+    } else {
+      lake.dictionary.restoreAndImport(1);
+    }
+    run(LOAD, Bound.ALL, REBUILD);
+    Words vouching = new Words(since(3), true, true);
+    if (retires) {
+      assertRefused(() -> run(BITMAP, vouching, REBUILD), Reason.KEEPS_RETIRED_CODES, ": day=1");
+    } else {
+      assertRefused(
+          () -> run(BITMAP, since(3), REBUILD),
+          Reason.KEEPS_LOST_CODES,
+          ": day=1",
+          "--assume-same");
+      run(BITMAP, vouching, REBUILD);
+      PinnedTable bitmaps = lake.pin(BITMAP.target());
+      assertThat(new MirroredTable(bitmaps).markOf(bitmaps.files("main")))
+          .isEqualTo(lake.dictionary.latest().tableMark());
+    }
+    assertThat(users(BITMAP)).containsOnly("a", "b", "c");
   }
 
   @Test
@@ -320,18 +513,21 @@ class MirrorTest {
       assertRefused(() -> run(BITMAP), Reason.SOURCE_HAS_LOST_CODES, "--rebuild");
     }
     ModelTables.expire(target(LOAD));
-    assertRefused(
-        () -> run(LOAD, since(3), REBUILD), Reason.LOST_OUTSIDE_THE_BOUND, "day=1, day=2");
+    assertRefused(() -> run(BITMAP), Reason.SOURCE_HAS_LOST_CODES, "--rebuild");
     assertThat(lake.has(BITMAP.target())).isFalse();
   }
 
   @Test
   void anUnchangedSourceCostsNoPlanButHidesNoWiderBoundOrErasure() {
     run(LOAD, since(3), PLAIN);
-    assertThat(run(LOAD)).isEqualTo(new Result(true, 2, 0, 0));
+    delete("b");
+    run(LOAD, since(3), PLAIN);
+    append(2, "b");
+    run(LOAD, since(3), PLAIN);
+    assertThat(run(LOAD, SINCE_ALL, PLAIN)).isEqualTo(did(1, 1, 0));
     run(DECODE);
     lake.dictionary.erase("a");
-    assertThat(run(DECODE)).isEqualTo(new Result(true, 3, 3, 0));
+    assertThat(run(DECODE)).isEqualTo(did(3, 3, 0));
 
     for (Table table : List.of(lake.table(EVENTS), target(LOAD))) {
       table.io().deleteFile(table.currentSnapshot().manifestListLocation());
@@ -360,7 +556,7 @@ class MirrorTest {
           lake.dictionary.load(List.of("other" + size));
         };
     assertThat(run(ENCODE, Bound.ALL, IN_STEPS).filesMade()).isEqualTo(3);
-    assertThat(run(ENCODE)).isEqualTo(new Result(true, 2, 2, 0));
+    assertThat(run(ENCODE)).isEqualTo(did(2, 2, 0));
   }
 
   @Test
@@ -406,9 +602,10 @@ class MirrorTest {
 
   private void assertForbiddenWithNothingChanged(Options options, String... words) {
     assertRefused(() -> run(LOAD, Bound.ALL, options), Reason.CATALOG_FORBIDS, words);
-    assertThat(lake.has(LOAD.target())).isFalse();
+    assertThat(target(LOAD).currentSnapshot()).isNull();
     assertThat(lake.dictionary.latest().values()).isEmpty();
     assertThat(lake.files.paths()).noneMatch(path -> path.contains("/pc-"));
+    lake.catalog.dropTable(LOAD.target().identifier(), false);
   }
 
   @Test
@@ -421,7 +618,7 @@ class MirrorTest {
             new UnsupportedOperationException("not here"),
             new UnprocessableEntityException("not here"))) {
       forbid(MirroredTable.STAGING, answer);
-      assertForbiddenWithNothingChanged(IN_STEPS, "a branch", "not here", "--since");
+      assertForbiddenWithNothingChanged(IN_STEPS, "a branch", "not here", "--step-size");
       forbid("\"id\":1000001", answer);
       assertForbiddenWithNothingChanged(IN_STEPS, "field ids", "not here");
     }
@@ -435,15 +632,12 @@ class MirrorTest {
   }
 
   @Test
-  void withoutBranchesATableIsKeptAndCanGrowByWideningTheBound() {
+  void aRefusedRunLeavesItsTableToARivalThatNeedsNoBranch() {
     forbid(MirroredTable.STAGING, new ValidationException("not here"));
-    run(LOAD, since(3), IN_STEPS);
-    String before = lake.pin(LOAD.target()).metadata().metadataFileLocation();
-    lake.table(EVENTS).updateSchema().renameColumn("user", "person").commit();
     assertRefused(() -> run(LOAD, Bound.ALL, IN_STEPS), Reason.CATALOG_FORBIDS, "a branch");
-    assertThat(lake.pin(LOAD.target()).metadata().metadataFileLocation()).isEqualTo(before);
-    run(LOAD, since(2), IN_STEPS);
-    run(LOAD, Bound.ALL, IN_STEPS);
+    String created = lake.pin(LOAD.target()).metadata().uuid();
+    run(LOAD);
+    assertThat(lake.pin(LOAD.target()).metadata().uuid()).isEqualTo(created);
     assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c");
   }
 
@@ -466,7 +660,6 @@ class MirrorTest {
     lake.table(EVENTS).updateSchema().addColumn("CODE", Types.LongType.get()).commit();
     assertRefused(() -> run(LOAD), Reason.UNSUPPORTED, "has a column code already");
     lake.table(EVENTS).updateSchema().deleteColumn("CODE").commit();
-    assertRefused(() -> run(LOAD, new Bound(ID, 1), PLAIN), Reason.ASTRIDE_THE_BOUND, "day=", "id");
     lake.table(EVENTS).updateSchema().deleteColumn("user").commit();
     assertRefused(() -> run(LOAD), Reason.UNSUPPORTED, "has lost the column");
     lake.table(EVENTS).updateProperties().set("format-version", "4").commit();

@@ -19,12 +19,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -45,51 +48,74 @@ enum ModelCommand {
   }
 
   /**
+   * The options that a view is taken with.
+   *
+   * @param saysSince whether the user has given {@code --since}, even as {@code all}
+   * @param vouches stands for {@code --assume-same}
+   */
+  record Words(Bound bound, boolean saysSince, boolean vouches) {
+    static Words since(Bound bound) {
+      return new Words(bound, !bound.equals(Bound.ALL), false);
+    }
+  }
+
+  /**
    * Takes the view.
    *
    * @param daily whether every file of the source is of one day, so that bitmaps can be too
    * @param pause is called while files are made
    */
-  View<?> view(ModelLake lake, Bound bound, boolean daily, Runnable pause) {
-    return view(lake, bound, bound, daily, pause);
-  }
-
-  /** The same, for a run that catches up from {@code reach} on. */
-  View<?> view(ModelLake lake, Bound bound, Bound reach, boolean daily, Runnable pause) {
-    PinnedTable source = lake.pin(source());
+  View<?> view(ModelLake lake, PinnedTable source, Words words, boolean daily, Runnable pause) {
     return this == BITMAP
-        ? new Sets(lake, source, bound, reach, daily, pause)
-        : new Copy(this, lake, source, bound, reach, pause);
+        ? new Sets(lake, source, words, daily, pause)
+        : new Copy(this, lake, source, words, pause);
   }
 
   @SuppressWarnings("unchecked") // A command's views all have one type of unit.
   <U extends View.Unit> Mirror<U> mirror(
-      Catalog catalog, Supplier<View<?>> views, Mirror.Options options) {
-    return new Mirror<>(ModelLake.over(catalog), target(), () -> (View<U>) views.get(), options);
+      Catalog catalog,
+      Function<UnaryOperator<PinnedTable>, View<?>> views,
+      Mirror.Options options) {
+    return new Mirror<>(
+        ModelLake.over(catalog), target(), held -> (View<U>) views.apply(held), options);
+  }
+
+  private static long earliestOf(ModelLake lake, PinnedTable source, Stream<FileScanTask> files) {
+    return files
+        .flatMap(task -> lake.tables.rows(source.metadata().schema(), task).stream())
+        .mapToLong(ModelRow::time)
+        .min()
+        .orElse(View.NO_ROWS);
+  }
+
+  private static List<DataFile> restamped(
+      ModelLake lake, PinnedTable target, List<FileScanTask> files, Stamp stamp) {
+    return Restamping.copies(
+        target,
+        files.stream().sorted(lake.tables.oldestFirst()).toList(),
+        stamp,
+        (table, from, to) -> {
+          try (var in = table.io().newInputFile(from).newStream();
+              var out = table.io().newOutputFile(to).create()) {
+            in.transferTo(out);
+          }
+        });
   }
 
   private static final class Copy extends FileForFileView {
     private final ModelCommand command;
     private final ModelLake lake;
     private final PinnedTable source;
-    private final Bound bound;
-    private final Bound reach;
+    private final Words words;
     private final Runnable pause;
     private final Edition seen;
 
-    Copy(
-        ModelCommand command,
-        ModelLake lake,
-        PinnedTable source,
-        Bound bound,
-        Bound reach,
-        Runnable pause) {
+    Copy(ModelCommand command, ModelLake lake, PinnedTable source, Words words, Runnable pause) {
       super(source, command.name(), List.of(columnOf(command)), false);
       this.command = command;
       this.lake = lake;
       this.source = source;
-      this.bound = bound;
-      this.reach = reach;
+      this.words = words;
       this.pause = pause;
       seen = lake.dictionary.latest();
       if (command == DECODE
@@ -106,12 +132,37 @@ enum ModelCommand {
 
     @Override
     public Bound bound() {
-      return bound;
+      return words.bound;
     }
 
     @Override
-    public Bound reach() {
-      return reach;
+    public int timeField() {
+      return DAY;
+    }
+
+    @Override
+    public boolean isExactCopy() {
+      return !words.saysSince;
+    }
+
+    @Override
+    public boolean trustsOthers() {
+      return words.vouches;
+    }
+
+    @Override
+    public Optional<RetiredCodes> retiredCodes() {
+      return Optional.of(seen.retiredCodes());
+    }
+
+    @Override
+    public long earliestRow(List<SourceFile> units) {
+      return earliestOf(lake, source, units.stream().map(SourceFile::task));
+    }
+
+    @Override
+    public List<DataFile> restamp(PinnedTable target, List<FileScanTask> files, Stamp stamp) {
+      return restamped(lake, target, files, stamp);
     }
 
     @Override
@@ -125,8 +176,8 @@ enum ModelCommand {
     }
 
     @Override
-    protected List<SourceFile> unitsOf(List<FileScanTask> files, Bound within) {
-      return super.unitsOf(files, within).stream()
+    protected List<SourceFile> unitsOf(List<FileScanTask> files) {
+      return super.unitsOf(files).stream()
           .sorted(Comparator.comparing(SourceFile::task, lake.tables.oldestFirst()))
           .toList();
     }
@@ -162,7 +213,8 @@ enum ModelCommand {
   }
 
   /** The files of one partition and one commit. */
-  private record Group(List<FileScanTask> tasks, PartitionSpec spec) implements View.Unit {
+  private record Group(List<FileScanTask> tasks, PartitionSpec spec, StructLike partition)
+      implements View.Unit {
     @Override
     public String key() {
       return UnitKeys.of(tasks);
@@ -172,17 +224,28 @@ enum ModelCommand {
     public long bytes() {
       return 1000;
     }
+
+    @Override
+    public long mostRows() {
+      return tasks.stream().mapToLong(task -> task.file().recordCount()).sum();
+    }
+
+    @Override
+    public long leastRows() {
+      return tasks.stream().allMatch(task -> task.deletes().isEmpty()) ? mostRows() : 0;
+    }
   }
 
   /**
-   * Stands for bitmaps: a row for each member, in two files for each unit. The user is there only
-   * so that the code can be checked. Like the command, it knows only its source's mark.
+   * Stands for bitmaps: a row for each member, in two files for each unit. The user and the id are
+   * there only so that it can be checked. Like the command, it knows only its source's mark.
    */
   private record Sets(
-      ModelLake lake, PinnedTable source, Bound bound, Bound reach, boolean daily, Runnable pause)
+      ModelLake lake, PinnedTable source, Words words, boolean daily, Runnable pause)
       implements View<Group> {
     private static final Schema SCHEMA =
         new Schema(
+            NestedField.optional(ID, "id", Types.LongType.get()),
             NestedField.optional(DAY, "day", Types.IntegerType.get()),
             NestedField.optional(CAMPAIGN, "campaign", Types.LongType.get()),
             NestedField.optional(USER, "user", Types.StringType.get()),
@@ -192,7 +255,8 @@ enum ModelCommand {
 
     @Override
     public String recipe() {
-      return "bitmap " + source.metadata().uuid();
+      return "bitmap "
+          + FileForFileView.originOf(new MirroredTable(source).recipe(), CODE).orElseThrow();
     }
 
     @Override
@@ -211,28 +275,60 @@ enum ModelCommand {
     }
 
     @Override
-    public boolean mayRepeatRows() {
+    public Bound bound() {
+      return daily || words.bound.equals(Bound.ALL) ? words.bound : Bound.NOTHING;
+    }
+
+    @Override
+    public int timeField() {
+      return daily ? DAY : 0;
+    }
+
+    @Override
+    public boolean isUnion() {
       return true;
     }
 
     @Override
-    public boolean mayBeTheOnlyCopy() {
-      return true;
+    public boolean trustsOthers() {
+      return words.vouches;
     }
 
     @Override
-    public List<Group> units(Bound within) {
-      return unitsOf(source.files("main"), within);
+    public Optional<RetiredCodes> retiredCodes() {
+      return new MirroredTable(source).retiredCodes();
     }
 
     @Override
-    public Optional<List<Group>> unitsAddedSince(Map<String, String> earlier, Bound within) {
-      return SourceSnapshot.filesAddedSince(earlier, source, "").map(all -> unitsOf(all, within));
+    public long earliestRow(List<Group> units) {
+      return earliestOf(lake, source, units.stream().flatMap(unit -> unit.tasks.stream()));
     }
 
-    private List<Group> unitsOf(List<FileScanTask> all, Bound within) {
-      List<FileScanTask> tasks =
-          all.stream().filter(within.selector()).sorted(lake.tables.oldestFirst()).toList();
+    @Override
+    public List<DataFile> restamp(PinnedTable target, List<FileScanTask> files, Stamp stamp) {
+      return restamped(lake, target, files, stamp);
+    }
+
+    @Override
+    public List<Group> units() {
+      return unitsOf(source.files("main"));
+    }
+
+    @Override
+    public Optional<List<Group>> unitsAddedSince(Map<String, String> earlier) {
+      return SourceSnapshot.filesAddedSince(earlier, source, "").map(this::unitsOf);
+    }
+
+    private StructLike partitionOf(FileScanTask task) {
+      PartitionKey partition = new PartitionKey(shape().spec(), SCHEMA);
+      if (daily) {
+        partition.set(0, task.partition().get(0, Integer.class));
+      }
+      return partition;
+    }
+
+    private List<Group> unitsOf(List<FileScanTask> all) {
+      List<FileScanTask> tasks = all.stream().sorted(lake.tables.oldestFirst()).toList();
       new MirroredTable(source).markOf(tasks);
       Map<String, Group> groups = new LinkedHashMap<>();
       for (FileScanTask task : tasks) {
@@ -240,7 +336,7 @@ enum ModelCommand {
         groups
             .computeIfAbsent(
                 partition + "/" + task.file().dataSequenceNumber(),
-                _ -> new Group(new ArrayList<>(), shape().spec()))
+                _ -> new Group(new ArrayList<>(), shape().spec(), partitionOf(task)))
             .tasks
             .add(task);
       }
@@ -257,10 +353,7 @@ enum ModelCommand {
             halves.get((int) row.number(ID) % 2).add(row.with(CAMPAIGN, row.number(CAMPAIGN)));
           }
         }
-        PartitionKey partition = new PartitionKey(order.spec(), SCHEMA);
-        if (daily) {
-          partition.set(0, order.unit().tasks.getFirst().partition().get(0, Integer.class));
-        }
+        StructLike partition = order.unit().partition;
         for (int i = 0; i < halves.size(); i++) {
           var to = order.io().newOutputFile(order.location(i, halves.size(), mark().stamp()));
           files.add(ModelTables.write(to, SCHEMA, order.spec(), partition, halves.get(i)));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** The dictionary that has a certain name, with real marks. It remembers every history. */
 final class ModelDictionary {
@@ -37,6 +38,18 @@ final class ModelDictionary {
 
     boolean leadsTo(Edition later) {
       return later != null && (mark.equals(later.mark) || leadsTo(later.previous));
+    }
+
+    boolean hasRetired(long code) {
+      return code >= 1 && code <= values.size() && valueOf(code) == null;
+    }
+
+    RetiredCodes retiredCodes() {
+      return new RetiredCodes(
+          LongStream.rangeClosed(1, values.size())
+              .filter(this::hasRetired)
+              .mapToObj(code -> new RetiredCodes.Range(mark.dictionary(), code - 1, code))
+              .toList());
     }
 
     TableMark tableMark() {
@@ -110,12 +123,24 @@ final class ModelDictionary {
    * @param retires whether the lost codes are retired. Otherwise they are given out again.
    */
   void restore(int versionsLost, boolean retires) {
-    Edition kept = latest;
-    for (int i = 0; i < versionsLost && kept.previous != null; i++) {
-      kept = kept.previous;
-    }
+    Edition kept = before(versionsLost);
     int retired = retires ? latest.values.size() - kept.values.size() : 0;
     latest = after(kept, true, Collections.nCopies(retired, null), null);
+  }
+
+  /** Goes on from an earlier version, and imports every later pair. */
+  void restoreAndImport(int versionsLost) {
+    Edition kept = before(versionsLost);
+    latest =
+        after(kept, true, latest.values.subList(kept.values.size(), latest.values.size()), null);
+  }
+
+  private Edition before(int versions) {
+    Edition kept = latest;
+    for (int i = 0; i < versions && kept.previous != null; i++) {
+      kept = kept.previous;
+    }
+    return kept;
   }
 
   /** Imports the same values, with other codes, into a new dictionary under the other name. */

@@ -46,6 +46,11 @@ record ModelRow(Map<Integer, Object> cells) {
     return ((Number) cells.get(id)).longValue();
   }
 
+  /** Within a day, rows come in the order of their ids. */
+  long time() {
+    return number(DAY) * 1_000_000 + number(ID);
+  }
+
   /** The same for a number whether or not its type has been promoted. */
   String text(List<Integer> ids) {
     return ids.stream().map(id -> String.valueOf(cells.get(id))).toList().toString();

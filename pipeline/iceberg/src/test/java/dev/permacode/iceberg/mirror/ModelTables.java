@@ -20,6 +20,7 @@ import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableUtil;
@@ -72,6 +73,18 @@ final class ModelTables {
 
   List<ModelRow> rows(Table table) {
     return tasks(table).stream().flatMap(task -> rows(table.schema(), task).stream()).toList();
+  }
+
+  /** How many the last staged step has added. */
+  int stagedFiles(Table table) {
+    Snapshot step = table.snapshot(MirroredTable.STAGING);
+    return step == null
+        ? 0
+        : Integer.parseInt(step.summary().getOrDefault("added-data-files", "0"));
+  }
+
+  boolean hasDeletes(Table table) {
+    return tasks(table).stream().anyMatch(task -> !task.deletes().isEmpty());
   }
 
   /** A file's live rows. */

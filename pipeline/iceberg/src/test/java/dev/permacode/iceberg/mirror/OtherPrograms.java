@@ -97,7 +97,7 @@ final class OtherPrograms {
   void editSource() {
     Table table = lake.table(EVENTS);
     List<FileScanTask> tasks = tables.tasks(table);
-    int dice = random.nextInt(daily ? 27 : 24);
+    int dice = random.nextInt(daily ? 30 : 26);
     if (tasks.isEmpty() || dice < 4) {
       appendToSource();
     } else if (tasks.size() > FILES_THAT_GET_COMPACTED) {
@@ -109,14 +109,49 @@ final class OtherPrograms {
     } else if (dice < 22) {
       evolve(table);
     } else if (dice > 22) {
-      today++;
-      does(
-          "age out",
-          () -> tables.deleteByCopying(table, r -> r.number(DAY) < today - DAYS_KEPT, List.of()));
+      retainOrBackfill(table);
     } else if (random.nextInt(4) == 0) {
       does("drop and create", () -> lake.catalog.dropTable(EVENTS.identifier(), false));
       createSource();
     }
+  }
+
+  private void retainOrBackfill(Table table) {
+    int dice = random.nextInt(4);
+    if (dice == 0) {
+      int day = random.nextInt(today + 1);
+      does("backfill", () -> tables.append(table, "main", newRows(table, day)));
+      return;
+    }
+    today += dice == 1 ? 0 : 1;
+    // It takes the oldest rows first, and may stop within a day.
+    long cut =
+        tables.rows(table).stream()
+            .filter(row -> row.number(DAY) <= today - DAYS_KEPT)
+            .mapToLong(ModelRow::time)
+            .sorted()
+            .dropWhile(time -> time < (today - DAYS_KEPT) * 1_000_000L || random.nextBoolean())
+            .findFirst()
+            .orElse((today - DAYS_KEPT + 1) * 1_000_000L);
+    does("retention", () -> tables.deleteByCopying(table, row -> row.time() < cut, List.of()));
+  }
+
+  /** A change that leaves every earlier snapshot readable. */
+  void deleteAUser() {
+    Table table = lake.table(EVENTS);
+    List<ModelRow> rows = tables.rows(table);
+    String user = rows.isEmpty() ? null : pick(rows).user();
+    does(
+        "delete a user, and add others",
+        () ->
+            tables.deleteByCopying(
+                table, row -> Objects.equals(user, row.user()), newRows(table, today)));
+  }
+
+  void eraseANewValue() {
+    String value = "gone" + names++;
+    lake.dictionary.load(List.of(value));
+    does("dictionary: erase", () -> lake.dictionary.erase(value));
   }
 
   private void deleteRows(Table table, FileScanTask task) {
@@ -285,7 +320,14 @@ final class OtherPrograms {
   }
 
   void restore(int versionsLost) {
-    does("dictionary: restore", () -> lake.dictionary.restore(versionsLost, random.nextBoolean()));
+    int way = random.nextInt(3);
+    if (way == 0) {
+      does(
+          "dictionary: restore with every pair",
+          () -> lake.dictionary.restoreAndImport(versionsLost));
+    } else {
+      does("dictionary: restore", () -> lake.dictionary.restore(versionsLost, way == 1));
+    }
   }
 
   private List<ModelRow> newRows(Table table, Integer day) {

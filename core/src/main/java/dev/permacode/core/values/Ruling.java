@@ -163,7 +163,7 @@ public final class Ruling {
     String nulls = asNulls(tally.commonest().stream().map(Invalid::example));
     return say(
         "%s %s. Invalid values are in %,d of %,d rows, and '%s' allows %s. The commonest: %s."
-            + " To give such rows a null code, %s.%s",
+            + " %s.%s",
         theValue(first),
         (tally.readAs().isEmpty() ? rule.kind() : tally.readAs().get(0)).whyNot(),
         tally.invalid(),
@@ -173,7 +173,12 @@ public final class Ruling {
         shown.stream()
             .map(each -> Cells.show(each.example().cell()) + " (" + each.rows() + ")")
             .collect(Collectors.joining(", ")),
-        run("--max-invalid " + Fraction.roundedUp(tally.invalid(), tally.rows())),
+        // A share that lets in mostly junk would let in any wrong column, for good.
+        tally.invalid() > tally.rows() - tally.invalid()
+            ? "That is most of them, so check that this is the right column and dictionary. If"
+                + " these rows are junk, remove them, or load them along with more rows"
+            : "To give such rows a null code, "
+                + run("--max-invalid " + Fraction.roundedUp(tally.invalid(), tally.rows())),
         nulls.isEmpty() ? "" : " To take the usual markers for nulls, " + run(nulls) + ".");
   }
 

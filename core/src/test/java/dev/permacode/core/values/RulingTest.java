@@ -767,6 +767,20 @@ final class RulingTest {
     assertThat(Fraction.parse("0.01")).isEqualTo(rule.maxInvalid());
   }
 
+  @Test
+  void aLoadThatIsMostlyInvalidIsNotAdvisedToAllowThat() {
+    Rule rule = Rule.DEFAULT.withKind(ValueKind.UUID).withMaxInvalid(Fraction.parse("1%"));
+    RowTally junk = new RowTally(10, 6, List.of(invalid("x", 6)), false, List.of(), List.of());
+    assertThat(new Ruling("d", rule, held, junk, 0).onLoad())
+        .get()
+        .asString()
+        .contains("the right column", "along with more rows")
+        .doesNotContain("--max-invalid");
+    RowTally more = new RowTally(590, 0, List.of(), false, List.of(), List.of());
+    assertThat(new Ruling("d", rule, held, RowTally.sum(List.of(junk, more)), 0).onLoad())
+        .isEmpty();
+  }
+
   private static RowTally.Invalid invalid(String cell, long rows) {
     return new RowTally.Invalid(new RowTally.Example(cell, "row 1"), rows);
   }

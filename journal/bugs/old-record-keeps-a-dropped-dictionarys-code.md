@@ -54,3 +54,5 @@ The record is of the last version that the catalog had noted as witnessed. So th
 A tester (a model) rehearsed a restore in a second cluster with a witness of its own, loaded three values, and dropped it. That cluster later took the original's witness, and wrote the rehearsal's record there. The original was only two codes on, so it stopped until a `resume --after`, which 0.6.0 did not need.
 After a rehearsal with `--after 1000000`, it had to retire 999,896 codes.
 So a catalog that gives up its witness now forgets the records of dropped restores, which may have been rehearsals. A witness that replaces a lost one learns only of dropped originals. `OldRecordTest` has that case too.
+
+That exception [gave a code twice](new-witness-forgets-a-dropped-restore.md), and was taken out. [Floors](old-record-forgets-a-stops-highest-code.md) have since closed the first two cases that were left.

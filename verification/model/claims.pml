@@ -23,7 +23,7 @@ mtype = {
   doubts_owners,   /* a resume waits for such a record if its cluster has a newer owner file */
   doubts_original, /* and for any, unless this copy is the original or has taken it over before */
   no_turn_unused,  /* which a resume that was stopped before its evictions has not */
-  keeps_word       /* the limit: nobody resumes a forked copy, unless the other's codes may be given up */
+  dropped_forks    /* a dropped copy's codes keep an unconfirmed one from being confirmed, like any other's */
 }
 #define RULE(name) (WITHOUT != name)
 
@@ -99,8 +99,9 @@ hidden byte i, other;
     it.size > ME.confirmed.size || (it.size == ME.confirmed.size && IS_APART(it))))
 #define HAS_FAILED_AGAINST(it) (RULE(failed_resume) && ME.state == STOPPED && ME.resume != ME.confirmed.resume \
     && it.state != FRESH && (it.resume || it.size))
+#define COUNTS(it) (it.state == OPEN || (it.state == DROPPED && RULE(dropped_forks)))
 #define FORKS(it) (ME.unconfirmed \
-    && (HAS_TAKEN_OVER(it) || (it.state == OPEN && ME.unconfirmed <= it.size) || HAS_FAILED_AGAINST(it)))
+    && (HAS_TAKEN_OVER(it) || (COUNTS(it) && ME.unconfirmed <= it.size) || HAS_FAILED_AGAINST(it)))
 #define TAKES_OVER (ME.state == OPEN && ME.resume != ME.confirmed.resume)
 #define DOUBTS(who) ((RULE(doubts_original) && self && !ME.confirmed.turn \
       && (RULE(no_turn_unused) || ME.confirmed.state == FRESH)) \
@@ -135,15 +136,12 @@ proctype Run(byte self) {
 #define RESUME(code) \
   :: d_step { \
        ME.state != DROPPED && resumes < RESUMES && ME.size <= code && code < CODES \
-           && (!IS_RESUMED_AFTER(code) || ME.state == FRESH) \
-           && (!drops || !ME.unconfirmed || !RULE(keeps_word)) -> \
+           && (!IS_RESUMED_AFTER(code) || ME.state == FRESH) -> \
        resumes++; ME.resume = resumes; ME.state = OPEN; ME.size = code; ME.after = code \
      }
   RESUME(0) RESUME(1) RESUME(2) RESUME(3)
   :: d_step {
-       ME.state != DROPPED && drops < DROPS
-           && (!RULE(keeps_word) || !(cluster[0].unconfirmed || cluster[1].unconfirmed
-                                      || cluster[CLUSTERS - 1].unconfirmed)) ->
+       ME.state != DROPPED && drops < DROPS ->
        drops++; ME.state = DROPPED; ME.unconfirmed = 0
      }
   /* A new leader, or one whose write has failed. A late write of the old one then fails, or came first. */

@@ -1,8 +1,10 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.Carrier;
 import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.Summary;
+import dev.permacode.backup.Watcher;
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.Words;
 import dev.permacode.client.Permacode;
@@ -24,6 +26,12 @@ final class BackupCommand extends DictionaryCommand {
       description = "An empty folder, or this dictionary's backup, which gets only what is new.")
   String to = "";
 
+  @Option(
+      names = "--stopped",
+      description =
+          "For a stopped dictionary: save its confirmed versions. Give it a folder of its own.")
+  boolean stopped;
+
   @Mixin final WorkersOption onWorkers = new WorkersOption();
 
   @Override
@@ -39,13 +47,12 @@ final class BackupCommand extends DictionaryCommand {
     try (ProgressLine progress = new ProgressLine();
         WorkersCarrier workers =
             onWorkers.isGiven ? Workers.of(permacode).carrying(folder) : null) {
+      Carrier.Maker carrier = workers != null ? workers : LocalCarrier.of(folder);
+      Watcher watcher = (count, total) -> progress.show("Backing up", count, total);
       done =
-          BackupRun.backUp(
-              permacode,
-              name,
-              folder,
-              workers != null ? workers : LocalCarrier.of(folder),
-              (count, total) -> progress.show("Backing up", count, total));
+          stopped
+              ? BackupRun.backUpStopped(permacode, name, folder, carrier, watcher)
+              : BackupRun.backUp(permacode, name, folder, carrier, watcher);
     }
     printer.print(
         done,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -94,7 +95,7 @@ final class ResumeCommand extends ClientCommand {
                       : oldRule
                           ? permacode.resumeUnderOldRule(dictionary, code)
                           : permacode.resume(dictionary, code));
-      Report report = report(dictionary, version, stillHeld(permacode));
+      Report report = report(dictionary, version, listAfterwards(permacode));
       printer.print(report, describe(report));
     } else if (name != null) {
       String dictionary = name;
@@ -111,23 +112,25 @@ final class ResumeCommand extends ClientCommand {
       Map<String, Version> resumed =
           cluster.firstAnswer(
               eraseAgain ? permacode::resumeAllToEraseAgain : permacode::resumeWithNothingLost);
-      List<String> held = stillHeld(permacode);
+      List<DictionaryInfo> all = listAfterwards(permacode);
       List<Report> reports =
-          resumed.entrySet().stream().map(it -> report(it.getKey(), it.getValue(), held)).toList();
+          resumed.entrySet().stream().map(it -> report(it.getKey(), it.getValue(), all)).toList();
+      Stream<String> takenOver =
+          all.stream()
+              .filter(it -> it.state() == DictionaryInfo.State.STOPPED)
+              .map(it -> it.name() + " stays stopped: see 'permacode status'.");
       printer.print(
           reports,
           reports.isEmpty()
               ? "No dictionary is stopped."
-              : reports.stream().map(ResumeCommand::describe).collect(Collectors.joining("\n")));
+              : Stream.concat(reports.stream().map(ResumeCommand::describe), takenOver)
+                  .collect(Collectors.joining("\n")));
     }
   }
 
-  private static List<String> stillHeld(Permacode permacode) {
+  private static List<DictionaryInfo> listAfterwards(Permacode permacode) {
     try {
-      return permacode.list().stream()
-          .filter(it -> it.state() == DictionaryInfo.State.HELD || it.state().isUnfinished())
-          .map(DictionaryInfo::name)
-          .toList();
+      return permacode.list();
     } catch (PermacodeException e) {
       throw new PermacodeException(
           PermacodeException.Kind.OUTCOME_UNKNOWN,
@@ -136,13 +139,15 @@ final class ResumeCommand extends ClientCommand {
     }
   }
 
-  private static Report report(String dictionary, Version version, List<String> held) {
+  private static Report report(String dictionary, Version version, List<DictionaryInfo> all) {
     return new Report(
         dictionary,
         version.version(),
         version.retired(),
         version.size(),
-        held.contains(dictionary));
+        all.stream()
+            .filter(it -> it.name().equals(dictionary))
+            .anyMatch(it -> it.state() == DictionaryInfo.State.HELD || it.state().isUnfinished()));
   }
 
   private static String describe(Report report) {

@@ -5,6 +5,7 @@ import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
@@ -60,26 +61,68 @@ public final class BackupRun {
 
   public static Summary backUp(
       Permacode cluster, String dictionary, Location to, BackupSizes sizes, Watcher watcher) {
-    return start(cluster, dictionary, to, LocalCarrier.of(to, sizes), sizes).run(watcher);
+    return backUpLatest(cluster, dictionary, to, LocalCarrier.of(to, sizes), sizes, watcher);
   }
 
   public static Summary backUp(
       Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, Watcher watcher) {
-    return start(cluster, dictionary, to, carrier, BackupSizes.DEFAULT).run(watcher);
+    return backUpLatest(cluster, dictionary, to, carrier, BackupSizes.DEFAULT, watcher);
+  }
+
+  private static Summary backUpLatest(
+      Permacode cluster,
+      String dictionary,
+      Location to,
+      Carrier.Maker carrier,
+      BackupSizes sizes,
+      Watcher watcher) {
+    // It fails if this client has seen versions that the cluster has lost.
+    var _ = cluster.dictionary(dictionary).latest();
+    BackupRun run = start(cluster, dictionary, to, carrier, sizes);
+    return run.run(run.latest(), watcher);
+  }
+
+  /** Backs up a stopped dictionary, which has no latest version, as far as it was confirmed. */
+  public static Summary backUpStopped(
+      Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, Watcher watcher) {
+    BackupRun run = start(cluster, dictionary, to, carrier, BackupSizes.DEFAULT);
+    DictionaryInfo stopped =
+        cluster.list().stream()
+            .filter(it -> it.id() == run.spec.id() && it.state() == DictionaryInfo.State.STOPPED)
+            .findAny()
+            .orElseThrow(
+                () ->
+                    PermacodeException.invalid(
+                        "'%s' is not stopped, so leave out --stopped.".formatted(dictionary)));
+    return run.run(run.lastConfirmedUpTo(stopped.version()), watcher);
   }
 
   private static BackupRun start(
       Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, BackupSizes sizes) {
-    // It fails if this client has seen versions that the cluster has lost.
-    var _ = cluster.dictionary(dictionary).latest();
     ClientContext context = cluster.context();
     Topology topology = context.ask(new CatalogRequest.Describe(dictionary, Long.MAX_VALUE));
     return new BackupRun(new ShardMap(context, topology), new BackupFolder(to), carrier, sizes);
   }
 
-  private Summary run(Watcher watcher) {
-    Lineage history =
-        context.ask(new CatalogRequest.Latest(spec.id(), false, 0, spec.name())).lineage();
+  private Lineage latest() {
+    return context.ask(new CatalogRequest.Latest(spec.id(), false, 0, spec.name())).lineage();
+  }
+
+  /** The catalog shows no version of a stopped dictionary that may be unconfirmed. */
+  private Lineage lastConfirmedUpTo(long head) {
+    for (long version = head; version > 0; version--) {
+      try {
+        return context
+            .ask(new CatalogRequest.ListVersions(spec.id(), version, version, spec.name()))
+            .lineage();
+      } catch (PermacodeException unconfirmed) {
+        unconfirmed.rethrowUnless(PermacodeException.Kind.HALTED);
+      }
+    }
+    return Lineage.empty(spec);
+  }
+
+  private Summary run(Lineage history, Watcher watcher) {
     Head head = history.head();
     folder.requireNoRunAbove(run);
     Optional<BackupIndex> earlier = Optional.of(folder).filter(_ -> run > 1).map(BackupIndex::new);

@@ -12,16 +12,25 @@ import java.util.List;
  * @param apart relatives that format 4 set apart, and the ids of their entries. No more are added.
  * @param replaces in format 5, the ids of the entries that its writer had just listed
  * @param deleted the ids of some entries that had been deleted before that listing
+ * @param floors for the origins whose highest code none of these records reaches
  */
 public record WitnessEntry(
     @Tag(1) List<Reached> dictionaries,
     @Tag(2) List<Reached> lost,
     @Tag(3) long[] apart,
     @Tag(Tag.SKIPPABLE) long[] replaces,
-    @Tag(Tag.SKIPPABLE + 1) long[] deleted) {
+    @Tag(Tag.SKIPPABLE + 1) long[] deleted,
+    @Tag(Tag.SKIPPABLE + 2) List<Floor> floors) {
   public WitnessEntry(List<Reached> dictionaries, List<Reached> lost, long[] apart) {
-    this(dictionaries, lost, apart, new long[0], new long[0]);
+    this(dictionaries, lost, apart, new long[0], new long[0], List.of());
   }
+
+  public WitnessEntry withFloors(List<Floor> all) {
+    return new WitnessEntry(dictionaries, lost, apart, replaces, deleted, all);
+  }
+
+  /** A code that some dictionary of the origin may have given, in a version that nobody has. */
+  public record Floor(@Tag(1) long origin, @Tag(2) long code) {}
 
   /**
    * A dictionary's newest version and rule.

@@ -92,11 +92,15 @@ public record WitnessRecord(
         .map(
             next ->
                 new WitnessEntry(
-                    Stream.concat(entry.dictionaries().stream(), next.dictionaries().stream())
-                        .distinct()
-                        .toList(),
-                    Stream.concat(entry.lost().stream(), next.lost().stream()).distinct().toList(),
-                    next.apart()))
+                        Stream.concat(entry.dictionaries().stream(), next.dictionaries().stream())
+                            .distinct()
+                            .toList(),
+                        Stream.concat(entry.lost().stream(), next.lost().stream())
+                            .distinct()
+                            .toList(),
+                        next.apart())
+                    .withFloors(
+                        Stream.concat(entry.floors().stream(), next.floors().stream()).toList()))
         .orElse(entry);
   }
 }

@@ -112,7 +112,8 @@ final class FencePlants {
           new Plant(
               "a resume that was stopped before its evictions confirms the codes below it",
               "test RivalsTest aResumeThatIsStoppedBeforeItsEvictionsConfirmsNoEarlierCode",
-              new Edit("server.witness.Rivals", "|| hasFailedToTakeBack()", "")),
+              new Edit("server.witness.Rivals", "|| hasFailedToTakeBack()", ""),
+              new Edit("server.witness.Rivals", "!forks.containsKey(id)", "false")),
           new Plant(
               "a resume that was stopped before its evictions keeps its number",
               "test RivalsTest norDoesItLetTheNextPassOverAnOriginalThatCannotBeRead",

@@ -94,9 +94,16 @@ class FormerOwnersTest extends OperatedCluster {
     cluster.witness.files().keySet().removeIf(this::isTheStandbysRecord);
     restartTheStandby();
     standby.call(Permacode::resumeWithNothingLost);
+    assertThat(scene.finish(standby.start(it -> it.resume(IDS))))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContainingAll("no record", "--after");
 
     start(originals);
-    failure(Kind.HALTED, it -> load(it, IDS, "eve"));
+
+    assertThat(failure(Kind.HALTED, it -> load(it, IDS, "eve"))).contains("higher codes");
+    standby.call(it -> it.resume(IDS, 10));
+    assertThat(standby.<Long>call(it -> load(it, IDS, "eve"))).isEqualTo(11);
   }
 
   @Test

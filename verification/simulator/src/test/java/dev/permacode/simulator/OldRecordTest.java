@@ -88,7 +88,7 @@ class OldRecordTest extends OperatedCluster {
   }
 
   @Test
-  void anotherWitnessLearnsOfADroppedOriginalButOfNoDroppedRestore() {
+  void anotherWitnessLearnsOfADroppedOriginalAndItsDroppedRestore() {
     create("other");
     load(IDS, "ann");
     long original = call(it -> it.dictionary(IDS)).id();
@@ -96,7 +96,8 @@ class OldRecordTest extends OperatedCluster {
     call(it -> it.drop(IDS));
     restoreBackupAs(IDS);
     call(it -> it.resume(IDS));
-    load(IDS, "trial");
+    long restore = call(it -> it.dictionary(IDS)).id();
+    load(IDS, "bob");
     call(it -> it.drop(IDS));
 
     cluster.witness.files().clear();
@@ -106,7 +107,35 @@ class OldRecordTest extends OperatedCluster {
 
     assertThat(recordIn(records().getFirst()).entry().lost())
         .extracting(WitnessEntry.Reached::dictionary)
-        .containsExactly(original);
+        .containsExactly(original, restore);
+  }
+
+  @Test
+  void itLearnsTheHighestCodeOfAHistoryThatWasLostAndNeverResumed() {
+    loseBobAndGoBackToAnOldRecord(false);
+  }
+
+  @Test
+  void evenOnceThatDictionaryIsDropped() {
+    loseBobAndGoBackToAnOldRecord(true);
+  }
+
+  private void loseBobAndGoBackToAnOldRecord(boolean isDropped) {
+    create("other");
+    load(IDS, "ann");
+    List<Drive.Image> old = scene.copyDisks();
+    Map<String, byte[]> oldRecords = copyRecords();
+    load(IDS, "bob");
+    restore(old);
+    call(it -> it.resume("other", 0));
+    if (isDropped) {
+      call(it -> it.drop(IDS));
+    }
+
+    restartWith(oldRecords);
+    load("other", "x");
+
+    assertCodesUpToAreKept(old, 2);
   }
 
   private Map<String, byte[]> copyRecords() {

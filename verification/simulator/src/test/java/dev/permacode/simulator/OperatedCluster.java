@@ -64,6 +64,15 @@ abstract class OperatedCluster extends ScriptedCluster {
     call(it -> BackupRun.backUp(it, name, new LocalFile(backup), Watcher.NONE));
   }
 
+  /** The way on that a fork's refusal names, up to the resume. */
+  void saveDropAndRestoreTheStopped(String name) {
+    backup = backup.resolve("stopped");
+    Location folder = new LocalFile(backup);
+    call(it -> BackupRun.backUpStopped(it, name, folder, LocalCarrier.of(folder), Watcher.NONE));
+    call(it -> it.drop(name));
+    restoreBackupAs(name);
+  }
+
   void restoreBackupAs(String name) {
     call(it -> restoreBackup(it, name));
   }

@@ -70,7 +70,7 @@ class RivalsTest extends OperatedCluster {
 
     assertThat(load("other", "x")).isEqualTo(1);
     assertThat(loadIntoTheRestore("date")).isEqualTo(4);
-    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 4))).contains("drop it there");
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 4))).contains("drop this one");
     call(it -> it.drop(IDS));
     assertThat(load("other", "y")).isEqualTo(2);
     assertThat(loadIntoTheRestore("elder")).isEqualTo(5);
@@ -180,8 +180,6 @@ class RivalsTest extends OperatedCluster {
     standby.call(it -> it.resume(IDS, 2));
     loadIntoTheRestore("cherry");
     loadIntoTheRestore("elder");
-    failToLoadIntoTheOriginal();
-
     standby.call(it -> it.drop(IDS));
 
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 3))).contains("up to 4");

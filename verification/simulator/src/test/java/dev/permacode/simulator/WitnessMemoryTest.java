@@ -123,10 +123,12 @@ class WitnessMemoryTest extends OperatedCluster {
 
     List.copyOf(cluster.hosts()).subList(4, 8).forEach(Host::retire);
     call(it -> it.resume("other", 0));
-    String refusal = failure(Kind.INVALID, it -> it.resume(IDS, 4));
-    assertThat(cluster.witness.files().keySet().removeIf(refusal::contains)).isTrue();
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 4))).contains("backup --stopped");
+    saveDropAndRestoreTheStopped(IDS);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 3))).contains("up to 4");
     call(it -> it.resume(IDS, 4));
-    assertThat(load(IDS, "elder")).isEqualTo(5);
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    assertThat(load(IDS, "date")).isEqualTo(5);
   }
 
   @Test

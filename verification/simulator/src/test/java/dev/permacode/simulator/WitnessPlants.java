@@ -8,6 +8,9 @@ final class WitnessPlants {
   private static final String ROUND = "server.leader.WitnessRound";
   private static final String KEEPER = "server.leader.WitnessKeeper";
   private static final String LEADER = "server.leader.Leader";
+  private static final String RIVALS = "server.witness.Rivals";
+  private static final String HISTORIES = "test HistoriesTest noCommandsAndRestoresGiveACodeAgain";
+  private static final String TAKEOVERS = "test TakeoverStormTest noCodeIsShownWithTwoValues";
 
   /** R13 alone would keep the load's files, and so hide a needless abort. */
   private static final Edit SWEEPS_UNWITNESSED =
@@ -15,6 +18,8 @@ final class WitnessPlants {
 
   private static final Edit FORGETS_DROPS =
       new Edit("server.witness.DroppedRecords", "filter(counts)", "filter(_ -> false)");
+
+  private static final Edit FORGETS_FLOORS = new Edit(ROUND, "floors.raisedBy(catalog)", "floors");
 
   static final List<Plant> ALL =
       List.of(
@@ -58,15 +63,50 @@ final class WitnessPlants {
           new Plant(
               "an old record keeps a dropped dictionary's old highest code",
               "test OldRecordTest itLearnsTheHighestCodeOfADroppedDictionary",
-              FORGETS_DROPS),
+              FORGETS_DROPS,
+              FORGETS_FLOORS),
           new Plant(
               "a drop tells the witness of codes that lost to another cluster",
               "test RivalsTest itsDropTellsOfNoCodeThatItNeverConfirmed",
-              new Edit("server.catalog.CommandEffects", "noted == null ||", "true ||")),
+              new Edit(
+                  "server.catalog.CommandEffects",
+                  "catalog.confirmedHead(id)",
+                  "catalog.head(id)")),
           new Plant(
-              "another witness is told of a dropped rehearsal",
-              "test OldRecordTest anotherWitnessLearnsOfADroppedOriginalButOfNoDroppedRestore",
-              new Edit("server.catalog.CommandEffects", "identity == 0", "false")),
+              "a new witness forgets a dropped restore",
+              HISTORIES,
+              new Edit(
+                  "server.witness.DroppedRecords",
+                  "filter(counts)",
+                  "filter(counts).filter(it -> it.origin() == it.dictionary())"),
+              FORGETS_FLOORS),
+          new Plant(
+              "an old record learns nothing of a stop's highest code",
+              "test OldRecordTest itLearnsTheHighestCodeOfAHistoryThatWasLostAndNeverResumed",
+              FORGETS_FLOORS),
+          new Plant(
+              "a rival's drop frees its codes",
+              TAKEOVERS,
+              new Edit(
+                  RIVALS,
+                  "hasTheCode || isUntold",
+                  "(hasTheCode || isUntold) && !theirs.isDropped()")),
+          new Plant(
+              "a new witness takes the head for confirmed",
+              TAKEOVERS,
+              new Edit(RIVALS, "catalog.confirmedHead(dictionary)", "catalog.head(dictionary)")),
+          new Plant(
+              "a rival that a new witness lacks has no codes",
+              "test KnownCodesTest norBeforeTheStandbyHasWrittenThere",
+              new Edit(RIVALS, "!forks.containsKey(id)", "false")),
+          new Plant(
+              "a rival whose record is gone has no codes",
+              "test KnownCodesTest norOnceItsRecordHasBeenMovedAway",
+              new Edit(RIVALS, "hasTheCode || isUntold", "hasTheCode")),
+          new Plant(
+              "a takeover that only its owner file tells of is passed over",
+              "test FormerOwnersTest norIfTheStandbysRecordWasLostToo",
+              new Edit(KEEPER, "round.hasAnUntoldTakeover(spec)", "false")),
           new Plant(
               "a missing record tells of no takeover",
               "test RivalsTest aHeldOriginalThatFindsNoRecordVouchesForNothing",
@@ -78,7 +118,8 @@ final class WitnessPlants {
               new Edit(
                   ROUND,
                   "entryAfter(apart, lost, claims, rivals)",
-                  "entryAfter(apart, List.of(), claims, rivals)")),
+                  "entryAfter(apart, List.of(), claims, rivals)"),
+              FORGETS_FLOORS),
           new Plant(
               "a catalog that is not vouched for abandons a load",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",
@@ -113,7 +154,8 @@ final class WitnessPlants {
               "test HousekeepingTest aRestoreFromBeforeADropIsHeldToTheDroppedCodes",
               new Edit(ROUND, "filter(standing::isDropped)", "filter(_ -> false)"),
               new Edit(ROUND, "Stream.of(seen.asDropped())", "Stream.empty()"),
-              FORGETS_DROPS),
+              FORGETS_DROPS,
+              FORGETS_FLOORS),
           new Plant(
               "a drop in an old catalog deletes files at once",
               "test HousekeepingTest aDropInAnOldCatalogDeletesNothingWhileTheNewestCanBePutBack",
@@ -156,11 +198,11 @@ final class WitnessPlants {
               new Edit("server.catalog.RuleLog", "back > 0", "false")),
           new Plant(
               "a restore is resumed below the codes of its lost original",
-              "test LostOriginalTest itsRestoreIsResumedOnlyAboveTheCodesInTheWitness",
+              HISTORIES,
               new Edit(KEEPER, "besides(spec, round.carried(),", "besides(spec, List.of(),")),
           new Plant(
               "a name is resumed below the codes that another dictionary gave under it",
-              "test HistoriesTest noCommandsAndRestoresGiveACodeAgain",
+              HISTORIES,
               new Edit("server.witness.Standing", "it.spec().origin() != seen.origin()", "false")),
           new Plant(
               "init founds a cluster beside a known one",

@@ -64,7 +64,7 @@ final class CommandEffects {
       case Command.Commit commit -> commit(commit);
       case Command.Place place -> place(place);
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
-      case Command.Witness adopted -> changeWitness(adopted.identity());
+      case Command.Witness adopted -> state.witness = adopted.identity();
       case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
       case Command.Halt halt -> state.stopAll(halt.reason(), halt.sparesCopies());
       case Command.Close close ->
@@ -174,14 +174,6 @@ final class CommandEffects {
     }
   }
 
-  /** A dropped restore may have been a rehearsal, whose codes would stop the original there. */
-  private void changeWitness(long identity) {
-    state.witness = identity;
-    if (identity == 0) {
-      state.lastOfDropped.values().removeIf(it -> it.origin() != it.dictionary());
-    }
-  }
-
   private void drop(Command.Drop drop) {
     long id = drop.dictionary();
     DictionarySpec spec = state.topology.layout(id).spec();
@@ -196,7 +188,9 @@ final class CommandEffects {
               state.log(id).lists.keySet().stream()
                   .filter(list -> !catalog.keepsToItself(id, list))
                   .toList());
-      state.lastOfDropped.put(id, Reach.of(catalog, spec, confirmedHistoryOf(id)).asDropped());
+      // Later versions may have lost to another cluster, which word of their codes would stop.
+      Lineage confirmed = catalog.lineage(id).through(catalog.confirmedHead(id));
+      state.lastOfDropped.put(id, Reach.of(catalog, spec, confirmed).asDropped());
     }
     state.topology =
         Topologies.drop(
@@ -215,15 +209,6 @@ final class CommandEffects {
     state.backups.remove(id);
 
     state.attempts.values().removeIf(open -> open.dictionary() == id);
-  }
-
-  /** Later versions may have lost to another cluster, which word of their codes would stop. */
-  private Lineage confirmedHistoryOf(long id) {
-    Lineage whole = catalog.lineage(id);
-    WitnessedVersion noted = state.witnessed.get(id);
-    return noted == null || noted.version() >= whole.head().version()
-        ? whole
-        : whole.through(catalog.head(id, noted.version()));
   }
 
   /** An alter of a stopped dictionary does not make the rule that it has lost old. */

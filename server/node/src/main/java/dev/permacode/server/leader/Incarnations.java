@@ -62,6 +62,10 @@ record Incarnations(long highestCode, List<AlteredRule> rules, boolean isMovingI
         isMovingIn || other.isMovingIn);
   }
 
+  Incarnations above(long code) {
+    return new Incarnations(Math.max(highestCode, code), rules, isMovingIn);
+  }
+
   long ruleNumber() {
     return rules.stream().mapToLong(AlteredRule::number).max().orElse(0);
   }

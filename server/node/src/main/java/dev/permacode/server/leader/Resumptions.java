@@ -52,6 +52,15 @@ final class Resumptions {
                 && !catalog.lineage(dictionary).isResumedAfter(request.after())));
   }
 
+  /** Whether it would let loads go on, though no resume has said what the highest code is. */
+  boolean opensWithNoCodeNamed(long dictionary, CatalogRequest.Resume request) {
+    DictionaryState state = catalog.state(dictionary);
+    Lineage history = catalog.lineage(dictionary);
+    return request.onlyHeld()
+        ? state.isHeld() && !history.isResumedAfter(history.head().size())
+        : request.nothingLost() && !state.isUnresumedRestore();
+  }
+
   /**
    * It lifts a stop or ends a hold, and never both. The catalog must be current, and the nodes
    * heard. A witness that is missing is given up too.

@@ -512,6 +512,21 @@ final class WitnessKeeper {
             });
   }
 
+  /** By the last check: its origin's floor if it lacks that code, or 0. */
+  long floorLackedBy(DictionarySpec spec) {
+    long floor = round.floorOf(spec);
+    return floor > catalog.head(spec.id()).size() ? floor : 0;
+  }
+
+  /** By the last check. */
+  void refuseIfATakeoverIsUntold(DictionarySpec spec) {
+    if (round.hasAnUntoldTakeover(spec)) {
+      throw PermacodeException.invalid(
+          "A copy of '%1$s' has taken it over, and no record in the witness tells how far that came. Find the highest code in use, add a wide margin, and run 'permacode resume %1$s --after CODE'."
+              .formatted(spec.name()));
+    }
+  }
+
   /** Of those that the last check found. */
   void requireRivalsEvictable(DictionarySpec spec) {
     round.requireRivalsEvictable(spec);

@@ -15,6 +15,7 @@ import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Claims;
 import dev.permacode.server.witness.ClusterRecord;
 import dev.permacode.server.witness.DroppedRecords;
+import dev.permacode.server.witness.Floors;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Rivals;
 import dev.permacode.server.witness.SetApart;
@@ -142,7 +143,11 @@ final class WitnessRound {
         requireOffice();
         return Optional.of(furthestBeforeAnyFork(before.reached()));
       }
-      WitnessEntry entry = goesOn ? entryAfter(apart, lost, claims, rivals) : withDropsAlone(apart);
+      Floors floors = Floors.in(before.entriesWithKin());
+      WitnessEntry entry =
+          goesOn
+              ? floors.raisedBy(catalog).addTo(entryAfter(apart, lost, claims, rivals))
+              : floors.addTo(withDropsAlone(apart));
       requireOffice();
       boolean wasMarked = files.mark(before, witness.originOf(catalog));
       outrun = List.of();
@@ -307,6 +312,14 @@ final class WitnessRound {
    */
   Optional<PermacodeException> doubtAbout(DictionarySpec spec) {
     return lastRead.flatMap(it -> it.doubtAbout(spec.id(), spec.origin()));
+  }
+
+  long floorOf(DictionarySpec spec) {
+    return lastRead.map(it -> it.floorOf(spec.origin())).orElse(0L);
+  }
+
+  boolean hasAnUntoldTakeover(DictionarySpec spec) {
+    return lastRead.filter(it -> it.hasAnUntoldTakeover(spec.origin())).isPresent();
   }
 
   void requireRivalsEvictable(DictionarySpec spec) {

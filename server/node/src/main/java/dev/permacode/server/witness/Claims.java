@@ -167,6 +167,32 @@ public record Claims(
         .findFirst();
   }
 
+  private List<WitnessEntry> allEntries() {
+    return Stream.concat(own.entriesWithKin().stream(), strangers.entries().values().stream())
+        .toList();
+  }
+
+  /** The highest of any cluster's {@link Floors}. */
+  public long floorOf(long origin) {
+    return Floors.in(allEntries()).of(origin);
+  }
+
+  /**
+   * Whether the copy that last took the origin over is known only by its owner file. Its record and
+   * its catalog have then been lost or gone back, and with them its highest code.
+   */
+  public boolean hasAnUntoldTakeover(long origin) {
+    return !witness.owners().isLastOwnedBy(origin, this::isKnownToHaveGoneOn);
+  }
+
+  private boolean isKnownToHaveGoneOn(long copy) {
+    return (catalog.has(copy) && !catalog.state(copy).isUnresumedRestore())
+        || catalog.topology().dropped().stream()
+            .anyMatch(it -> it.dictionary() == copy && !it.wasFreshRestore())
+        || WitnessFiles.reachedIn(allEntries()).stream()
+            .anyMatch(it -> it.dictionary() == copy && !it.isFreshRestore());
+  }
+
   /** Rewrites the records of all that the claim concerns. Returns false if one had changed. */
   public boolean press(WitnessEntry next) {
     List<Reached> taken = takeovers(next);
@@ -215,7 +241,7 @@ public record Claims(
                     .limit(1)
                     // The catalog takes no stop for a code that it has been resumed after.
                     .map(it -> new Closure(copy.dictionary(), tooBusy(it), copy.head().size() + 1)))
-        .map(it -> it.withRival(catalog.topology().level() >= 6))
+        .map(it -> it.withRival(true))
         .toList();
   }
 

@@ -8,6 +8,9 @@ package dev.permacode.server.witness;
  * @param isFinal whether the other has that code. No resume mends that, since it takes none away.
  */
 public record Fork(long version, boolean isFinal, String advice) {
+  private static final String WAY_ON =
+      " save this dictionary's confirmed versions in a new folder with 'permacode backup --stopped'. Then drop it, restore that backup, and resume it with --after.";
+
   static Fork of(String name, long version, long code) {
     return new Fork(
         version,
@@ -18,15 +21,19 @@ public record Fork(long version, boolean isFinal, String advice) {
             .formatted(name, version, code));
   }
 
-  static Fork withRival(String name, long version, long code, String entry, boolean isFinal) {
+  static Fork withRival(String name, long version, long code, boolean isFinal) {
+    String cause =
+        "After version %2$d a load that was never confirmed took code %3$d of '%1$s', while another cluster had gone on with the same dictionary."
+            .formatted(name, version, code);
     return new Fork(
         version,
         isFinal,
-        ("After version %2$d a load that was never confirmed took code %3$d of '%1$s', while another"
-                + " cluster had gone on with the same dictionary. Use that one, and drop this. Only if"
-                + " nobody keeps the other's codes, drop it there, or move %4$016x-* out of the witness if"
-                + " its cluster is gone. Then resume this one.")
-            .formatted(name, version, code, WitnessFiles.clusterOf(entry)));
+        cause
+            + (isFinal
+                ? " That one may have given the code to another string, so this one can't be resumed. If the other is in use, drop this one. Otherwise"
+                    + WAY_ON
+                : " Use that one and drop this, or take the dictionary back with 'permacode resume %s --after CODE'."
+                    .formatted(name)));
   }
 
   /** For one that a relative's entry tells of. */
@@ -35,8 +42,9 @@ public record Fork(long version, boolean isFinal, String advice) {
         version,
         isFinal,
         advice
-            + " It ran at other addresses. Only if it was a copy whose codes nobody keeps, stop it for good, and move %s out of the witness."
-                .formatted(entry));
+            + " It ran at other addresses (see %s in the witness). To go on here instead, stop it for good, and"
+                .formatted(entry)
+            + WAY_ON);
   }
 
   /** Of two in one dictionary. */

@@ -5,6 +5,7 @@ import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Frame;
 import dev.permacode.records.WitnessRecord;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
@@ -53,6 +54,13 @@ public final class OwnerFiles {
         return number;
       }
     }
+  }
+
+  /** Whether the last takeover, if there has been one, was by one of these copies. */
+  boolean isLastOwnedBy(long origin, LongPredicate copies) {
+    return numbers(origin).max().stream()
+        .allMatch(
+            last -> read(origin, last).filter(it -> copies.test(it.dictionary())).isPresent());
   }
 
   /** Whether that cluster may have taken the dictionary over since the resume with this number. */

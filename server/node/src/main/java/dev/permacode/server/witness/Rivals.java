@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -34,7 +35,8 @@ public final class Rivals {
   /**
    * @param confirmed the newest version of the catalog's that surely came before the rival's
    * @param turn the number of the catalog's last resume
-   * @param isGone whether the rival's record has been removed, and only its eviction tells of it
+   * @param isUntold whether the rival's record has lost its takeover, or is gone. Only its eviction
+   *     then tells of it, which has none of its later codes.
    * @param isStopped whether the catalog's is
    */
   private record Rival(
@@ -44,7 +46,7 @@ public final class Rivals {
       long turn,
       String file,
       Reached theirs,
-      boolean isGone,
+      boolean isUntold,
       boolean isStopped) {
     long size() {
       return theirs.head().size();
@@ -69,17 +71,18 @@ public final class Rivals {
       return !theirs.isDropped() && Standing.isResumedApart(theirs, own);
     }
 
-    Closure stop(boolean mayUseFormatSix) {
+    Closure stop() {
       // The catalog takes no stop for a code that it has been resumed after.
       boolean isTie = own.isResumedAfter(size());
       return new Closure(
               spec.id(),
               "Another cluster has gone on with the same dictionary, as '%s', up to code %d (see %s in the witness). Only one of the two can take loads, so a resume here stops that one."
                       .formatted(theirs.name(), size(), file)
+                  + (isUntold ? " Its record is lost, so it may have given higher codes too." : "")
                   + (isTie ? " Both were resumed after that code, so it needs a higher one." : ""),
               isTie ? size() + 1 : size())
-          .breakingATie(isTie && mayUseFormatSix)
-          .withRival(mayUseFormatSix);
+          .breakingATie(isTie)
+          .withRival(true);
     }
 
     /** A resume that was stopped before it was confirmed may never have evicted the rival. */
@@ -88,23 +91,34 @@ public final class Rivals {
           && own.resumptions().stream().anyMatch(it -> it.version() > confirmed.version());
     }
 
+    /** A drop frees no code, so a dropped rival counts like any other. */
     Optional<Fork> fork() {
-      long code = own.firstInUseAbove(confirmed.size());
-      boolean isFinal = code <= size() && !theirs.isDropped() && !isGone;
-      return code <= own.head().size() && (isFinal || hasTakenOver() || hasFailedToTakeBack())
-          ? Optional.of(Fork.withRival(spec.name(), confirmed.version(), code, file, isFinal))
+      boolean hasTheCode = own.firstInUseAbove(confirmed.size()) <= size();
+      return hasTheCode || hasTakenOver() || hasFailedToTakeBack()
+          ? forkAfter(confirmed, spec, own, hasTheCode || isUntold)
           : Optional.empty();
     }
   }
 
+  /** Nothing, unless a code in use follows the confirmed ones. */
+  private static Optional<Fork> forkAfter(
+      Head confirmed, DictionarySpec spec, Lineage own, boolean isFinal) {
+    long code = own.firstInUseAbove(confirmed.size());
+    return code <= own.head().size()
+        ? Optional.of(Fork.withRival(spec.name(), confirmed.version(), code, isFinal))
+        : Optional.empty();
+  }
+
   private final Catalog catalog;
   private final Contents own;
+  private final WitnessFiles.Strangers found;
   private final SortedMap<String, WitnessEntry> strangers;
 
   /** An eviction stands in for a record that can't be read, or has lost that takeover. */
   public Rivals(Catalog catalog, Contents own, WitnessFiles.Strangers found) {
     this.catalog = catalog;
     this.own = own;
+    this.found = found;
     this.strangers = new TreeMap<>(found.entries());
     Stream.concat(Stream.of(own.record()), own.recordsOfKin().stream())
         .flatMap(it -> it.record().evictions().stream())
@@ -142,13 +156,13 @@ public final class Rivals {
   public List<Closure> newStops() {
     return all().stream()
         .filter(Rival::hasTakenOver)
-        .map(it -> it.stop(catalog.topology().level() >= 6))
+        .map(Rival::stop)
         .filter(
             stop ->
                 catalog
                     .state(stop.dictionary())
                     .closure()
-                    .filter(it -> it.covers(stop) && (it.hasRival() || !stop.hasRival()))
+                    .filter(it -> it.covers(stop) && it.hasRival())
                     .isEmpty())
         .toList();
   }
@@ -163,6 +177,15 @@ public final class Rivals {
     Map<Long, Fork> forks = new LinkedHashMap<>();
     for (Rival rival : all()) {
       rival.fork().ifPresent(fork -> forks.merge(rival.spec().id(), fork, Fork::orWorse));
+    }
+    // This may be another witness than the one that told of the rival, which may have gone on.
+    for (DictionarySpec spec : byOrigin(catalog).values()) {
+      long id = spec.id();
+      if (!forks.containsKey(id)
+          && catalog.state(id).closure().filter(Closure::hasRival).isPresent()) {
+        forkAfter(confirmed(id), spec, catalog.lineage(id), true)
+            .ifPresent(fork -> forks.put(id, fork));
+      }
     }
     return forks;
   }
@@ -192,8 +215,18 @@ public final class Rivals {
     if (strangers.isEmpty()) {
       return all;
     }
+    Map<Long, DictionarySpec> byOrigin = new TreeMap<>(byOrigin(catalog));
+    byOrigin
+        .keySet()
+        .retainAll(
+            WitnessFiles.reachedIn(strangers.values()).stream()
+                .map(Reached::origin)
+                .collect(Collectors.toSet()));
+    // Outside the monitor, since it may read a sealed file.
+    Map<Long, Head> confirmed = new TreeMap<>();
+    byOrigin.forEach((origin, spec) -> confirmed.put(origin, confirmed(spec.id())));
     synchronized (catalog) {
-      Map<Long, DictionarySpec> byOrigin = byOrigin(catalog);
+      byOrigin.values().removeIf(it -> !catalog.has(it.id()));
       strangers.forEach(
           (file, entry) -> {
             for (Reached theirs : WitnessFiles.reachedIn(List.of(entry))) {
@@ -202,17 +235,18 @@ public final class Rivals {
                 Lineage lineage = catalog.lineage(spec.id());
                 // A resume that has no number yet will come after all that there are.
                 long turn = turnOf(spec.id(), Reach.resumptionsOf(lineage)).orElse(Long.MAX_VALUE);
-                boolean isGone = !own.strangers().contains(file);
+                boolean isUntold =
+                    !found.unread().containsKey(file) && !reachedIn(file, found).contains(theirs);
                 boolean isStopped = catalog.state(spec.id()).isStopped();
                 all.add(
                     new Rival(
                         spec,
                         lineage,
-                        confirmed(spec.id()),
+                        Objects.requireNonNull(confirmed.get(spec.origin())),
                         turn,
                         file,
                         theirs,
-                        isGone,
+                        isUntold,
                         isStopped));
               }
             }
@@ -241,14 +275,14 @@ public final class Rivals {
 
   /**
    * Of format 5's entries only the oldest is safe, since a newer one may be that of a leader who
-   * died before it could see the rival's.
+   * died before it could see the rival's. A new witness has none, and the catalog's note counts.
    */
   private Head confirmed(long dictionary) {
     Comparator<Head> byVersion = Comparator.comparingLong(Head::version);
     return headsOf(dictionary, own.reached())
         .min(byVersion)
         .or(() -> headsOf(dictionary, own.reachedWithKin()).max(byVersion))
-        .orElse(catalog.head(dictionary));
+        .orElseGet(() -> catalog.confirmedHead(dictionary));
   }
 
   private Stream<Head> headsOf(long dictionary, List<Reached> records) {

@@ -83,14 +83,18 @@ public final class WitnessFiles {
 
     /** A copy or a move is the same history, so each is held to the other's entries. */
     public List<Reached> reachedWithKin() {
-      return Stream.concat(reached().stream(), reachedIn(kin.values()).stream()).toList();
+      return reachedIn(entriesWithKin());
+    }
+
+    /** Its own entries, and its relatives'. */
+    public List<WitnessEntry> entriesWithKin() {
+      return Stream.concat(entries.values().stream(), kin.values().stream()).toList();
     }
 
     /** The dictionaries that some entry's catalog has gone on without. */
     public Set<Long> goneWhole() {
       Set<Long> gone = new TreeSet<>();
-      for (WitnessEntry entry :
-          Stream.concat(entries.values().stream(), kin.values().stream()).toList()) {
+      for (WitnessEntry entry : entriesWithKin()) {
         Set<Long> present =
             entry.dictionaries().stream().map(Reached::dictionary).collect(Collectors.toSet());
         entry.lost().stream()

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -46,10 +47,10 @@ import java.util.stream.Stream;
 
 /**
  * An operator loads, alters, erases, imports, renames, drops, backs up, restores, catches up and
- * grows at random, while nodes lose power, voters fence or run twice, and every disk goes back to
- * any earlier snapshot, of any history. Each resume names the least code that passes, so only the
- * witness stands in the way of a second one. No erased value may decode, whatever is restored, and
- * no other may be hidden.
+ * grows at random, while nodes lose power, voters fence or run twice, the witness is changed, and
+ * every disk goes back to any earlier snapshot, of any history. Each resume names the least code
+ * that passes, so only the witness stands in the way of a second one. No erased value may decode,
+ * whatever is restored, and no other may be hidden.
  */
 public final class HistoriesDrill {
   private static final List<String> NAMES = List.of("a", "b");
@@ -70,6 +71,9 @@ public final class HistoriesDrill {
   private int serial;
   private boolean hasGoneBack;
 
+  /** From then on the witness may know codes that the catalog doesn't, and so it must last. */
+  private boolean hasLostAnything;
+
   private HistoriesDrill(Cluster original) {
     this.cluster = Cluster.unwatched(original.world.apart("histories"), original.settings);
     this.chance = cluster.chance;
@@ -84,6 +88,9 @@ public final class HistoriesDrill {
 
   private void play() {
     cluster.world.runFor(Duration.ofSeconds(5));
+    if (chance.oneIn(3)) {
+      restoreALostOriginal();
+    }
     for (int step = 0; step < 50; step++) {
       if (cluster.voters() >= 3 && cluster.leader().isPresent() && chance.oneIn(12)) {
         actAroundAFence(
@@ -93,12 +100,14 @@ public final class HistoriesDrill {
       } else if (mayRunTwice() && chance.oneIn(25)) {
         actOnTwoSides(new SecondMajority(cluster, cluster.leader().orElseThrow()));
         continue;
+      } else if (!hasLostAnything && chance.oneIn(25)) {
+        changeTheWitness();
       }
       SimProcess operator = start(this::act);
       if (!snapshots.isEmpty() && chance.oneIn(8)) {
         cluster.world.runUntil(() -> !operator.isAlive(), chance.millis(1, 1_000));
         operator.kill();
-        goBack();
+        goBack(chance.below(snapshots.size()));
         continue;
       }
       boolean losesPower = chance.oneIn(12);
@@ -109,12 +118,91 @@ public final class HistoriesDrill {
       }
       awaitEnd(operator);
       if (!losesPower && chance.oneIn(4)) {
-        cluster.world.log("operator", () -> "takes snapshot " + snapshots.size());
-        snapshots.add(
-            cluster.hosts().stream()
-                .collect(Collectors.toMap(Host::address, it -> it.drive().imageAfterPowerLoss())));
+        takeSnapshot();
       }
     }
+  }
+
+  private void takeSnapshot() {
+    cluster.world.log("operator", () -> "takes snapshot " + snapshots.size());
+    snapshots.add(
+        cluster.hosts().stream()
+            .collect(Collectors.toMap(Host::address, it -> it.drive().imageAfterPowerLoss())));
+  }
+
+  /**
+   * Only the witness then knows the codes that followed the backup, in the original or in what took
+   * its place. That takes seven steps in one order, which chance hardly ever plays.
+   */
+  private void restoreALostOriginal() {
+    String name = NAMES.getFirst();
+    takeSnapshot();
+    awaitEnd(start(client -> add(client, name)));
+    take(name, Step.LOAD, Step.BACK_UP, Step.LOAD);
+    if (backups.isEmpty()) {
+      return;
+    }
+    Consumer<Permacode> restoreTheFirst = client -> restore(client, backups.getFirst(), name, 0);
+    if (chance.oneIn(2)) {
+      take(name, Step.DROP);
+      awaitEnd(start(restoreTheFirst));
+      take(name, Step.RESUME);
+    } else if (chance.oneIn(2)) {
+      take(name, Step.GROW, Step.REPLACE, Step.RESUME);
+    }
+    if (chance.oneIn(2)) {
+      take(name, Step.DROP);
+    }
+    if (chance.oneIn(2)) {
+      changeTheWitness();
+    }
+    goBack(0);
+    awaitEnd(start(restoreTheFirst));
+    int loads = serial;
+    take(name, Step.RESUME, Step.RESUME);
+    coverage.reachIf(serial > loads, Case.RESTORE_RESUMED_AFTER_ITS_ORIGINAL_WAS_LOST);
+  }
+
+  private void take(String name, Step... steps) {
+    for (Step step : steps) {
+      awaitEnd(
+          start(
+              client -> {
+                List<DictionaryInfo> all = client.list();
+                named(name, all).ifPresent(it -> take(client, step, it, all));
+              }));
+    }
+  }
+
+  /**
+   * By the manual's steps for one that is lost, so it learns only what the catalog knows. If the
+   * cluster doesn't take it, the old one comes back.
+   */
+  private void changeTheWitness() {
+    cluster.world.log("operator", () -> "changes the witness");
+    Map<String, byte[]> files = cluster.witness.files();
+    Map<String, byte[]> old = new TreeMap<>(files);
+    restartAfter(() -> files.keySet().removeIf(name -> !name.startsWith("erasures/")));
+    told.noteStopOfAll();
+    awaitEnd(
+        start(
+            client -> {
+              if (client.list().isEmpty()) {
+                create(client, NAMES.getLast());
+              }
+              client.resumeWithNothingLost();
+            }));
+    if (cluster.witness.positions().isEmpty()) {
+      restartAfter(() -> files.putAll(old));
+    } else {
+      coverage.reach(Case.WITNESS_CHANGED_AMID_COMMANDS);
+    }
+  }
+
+  private void restartAfter(Runnable change) {
+    cluster.hosts().forEach(Host::losePower);
+    change.run();
+    cluster.hosts().forEach(Host::startIfDown);
   }
 
   private void awaitEnd(SimProcess operator) {
@@ -175,7 +263,7 @@ public final class HistoriesDrill {
     sides.end();
     if (!filesSetAside().allMatch(setAside::contains)) {
       // A node has heard of a change that was never confirmed, so loads may stop.
-      told.noteRestoreOfDisks();
+      noteLoss();
     }
   }
 
@@ -213,17 +301,21 @@ public final class HistoriesDrill {
 
   private void noteSetback(FenceMishap mishap) {
     if (mishap.setback != FenceMishap.Setback.NONE) {
-      told.noteRestoreOfDisks();
+      noteLoss();
     }
   }
 
-  private void goBack() {
-    int chosen = chance.below(snapshots.size());
+  private void noteLoss() {
+    told.noteStopOfAll();
+    hasLostAnything = true;
+  }
+
+  private void goBack(int chosen) {
     cluster.world.log("FAULT", () -> "every disk goes back to snapshot " + chosen);
     Map<Address, Drive.Image> disks = snapshots.get(chosen);
     cluster.hosts().forEach(it -> it.stopWith(disks.getOrDefault(it.address(), Drive.Image.EMPTY)));
     cluster.hosts().forEach(Host::startIfDown);
-    told.noteRestoreOfDisks();
+    noteLoss();
     hasGoneBack = true;
   }
 
@@ -266,8 +358,7 @@ public final class HistoriesDrill {
     all.forEach(told::checkState);
     decodeEach(client, all);
     String name = chance.oneIn(2) ? NAMES.getFirst() : chance.pick(NAMES);
-    DictionaryInfo it =
-        all.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+    DictionaryInfo it = named(name, all).orElse(null);
     if (it == null) {
       add(client, name);
       return;
@@ -276,6 +367,15 @@ public final class HistoriesDrill {
         chance.oneIn(3)
             ? (it.state() == DictionaryInfo.State.OPEN ? Step.LOAD : Step.RESUME)
             : chance.pick(List.of(Step.values()));
+    take(client, step, it, all);
+  }
+
+  private static Optional<DictionaryInfo> named(String name, List<DictionaryInfo> all) {
+    return all.stream().filter(it -> it.name().equals(name)).findAny();
+  }
+
+  private void take(Permacode client, Step step, DictionaryInfo it, List<DictionaryInfo> all) {
+    String name = it.name();
     cluster.world.log("operator", () -> "does " + step + " on " + it);
     switch (step) {
       case LOAD -> load(client, it);
@@ -328,16 +428,20 @@ public final class HistoriesDrill {
   }
 
   private void add(Permacode client, String name) {
-    int replicas = cluster.settings.replicas();
     if (backups.isEmpty() || chance.oneIn(4)) {
-      cluster.world.log("operator", () -> "creates " + name);
-      client.create(name, DictionaryOptions.defaults().withShards(2).withReplicas(replicas));
+      create(client, name);
     } else {
       int chosen = chance.below(backups.size());
       cluster.world.log("operator", () -> "restores backup " + chosen + " as " + name);
       restore(client, backups.get(chosen), name, 0);
       coverage.reachIf(hasGoneBack, Case.BACKUP_RESTORED_AFTER_LOST_HISTORY);
     }
+  }
+
+  private void create(Permacode client, String name) {
+    cluster.world.log("operator", () -> "creates " + name);
+    client.create(
+        name, DictionaryOptions.defaults().withShards(2).withReplicas(cluster.settings.replicas()));
   }
 
   private static String otherThan(String name) {

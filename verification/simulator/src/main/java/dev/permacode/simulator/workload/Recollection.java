@@ -107,7 +107,7 @@ final class Recollection {
     return erased.contains(place);
   }
 
-  void noteRestoreOfDisks() {
+  void noteStopOfAll() {
     tookLoads.clear();
   }
 

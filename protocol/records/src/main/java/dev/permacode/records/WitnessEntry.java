@@ -29,8 +29,12 @@ public record WitnessEntry(
     return new WitnessEntry(dictionaries, lost, apart, replaces, deleted, all);
   }
 
-  /** A code that some dictionary of the origin may have given, in a version that nobody has. */
-  public record Floor(@Tag(1) long origin, @Tag(2) long code) {}
+  /**
+   * A code that some dictionary of the origin may have given, in a version that nobody has.
+   *
+   * @param isOpenEnded whether an earlier witness may have known higher ones
+   */
+  public record Floor(@Tag(1) long origin, @Tag(2) long code, @Tag(3) boolean isOpenEnded) {}
 
   /**
    * A dictionary's newest version and rule.

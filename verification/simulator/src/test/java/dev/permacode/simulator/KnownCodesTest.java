@@ -8,6 +8,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,67 @@ class KnownCodesTest extends OperatedCluster {
 
     assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
     assertThat(failure(Kind.HALTED, Permacode::resumeWithNothingLost)).contains("Another cluster");
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("this witness first");
+    standby.call(Permacode::resumeWithNothingLost);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("up to 3");
+  }
+
+  private void keepAStandbyThatLacksCode2() {
+    load(IDS, "first");
+    backUp(IDS);
+    standby = startAStandby();
+    load(IDS, "second");
+    changeTheWitness();
+    standby.call(Permacode::resumeWithNothingLost);
+  }
+
+  private void assertThatAPlainResumeOfTheStandbyIsRefused(String advice) {
+    assertThat(scene.finish(standby.start(it -> it.resume(IDS))))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining(advice);
+  }
+
+  @Test
+  void aStandbyOnANewWitnessNeedsACodeWhileItsOriginalHasNotWrittenThere() {
+    keepAStandbyThatLacksCode2();
+    originals.forEach(Host::retire);
+
+    assertThatAPlainResumeOfTheStandbyIsRefused("wide margin");
+
+    standby.call(it -> it.resume(IDS, 10));
+    assertThat(standby.<Long>call(it -> load(it, IDS, "bob"))).isEqualTo(11);
+  }
+
+  @Test
+  void onceThatHasItSwitchesOverAsUsual() {
+    keepAStandbyThatLacksCode2();
+    call(Permacode::resumeWithNothingLost);
+    assertThatAPlainResumeOfTheStandbyIsRefused("up to 2");
+
+    backUp(IDS);
+    standby.call(it -> restoreBackup(it, IDS));
+    standby.call(it -> it.resume(IDS));
+
+    assertThat(standby.<Long>call(it -> load(it, IDS, "bob"))).isEqualTo(3);
+  }
+
+  @Test
+  void anOriginalOnOldDisksGoesOnOnlyAboveItsStandby() {
+    load(IDS, "first");
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "second");
+    backUp(IDS);
+    standby = startAStandby();
+    changeTheWitness();
+    standby.call(Permacode::resumeWithNothingLost);
+
+    restore(old);
+
+    assertThat(failure(Kind.INVALID, Permacode::resumeWithNothingLost)).contains("up to 2");
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "bob")).isEqualTo(3);
   }
 
   @Test

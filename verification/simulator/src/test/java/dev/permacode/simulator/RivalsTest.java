@@ -544,7 +544,21 @@ class RivalsTest extends OperatedCluster {
 
     assertThat(load("other", "x")).isEqualTo(1);
     assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
-    call(it -> it.resume(IDS, 2));
-    assertThat(load(IDS, "cherry")).isEqualTo(3);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("wide margin");
+    call(it -> it.resume(IDS, 10));
+    assertThat(load(IDS, "cherry")).isEqualTo(11);
+  }
+
+  @Test
+  void soDoesOneThatGivesTheCodeJustAsAResumeCommits() {
+    CompletableFuture<?> resume = startToTakeBack();
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ofMillis(500)));
+
+    assertThat(loadIntoTheRestore("cherry")).isEqualTo(3);
+
+    originals.forEach(it -> cluster.witness.slowDownOn(it, Duration.ZERO));
+    assertThat(scene.finish(resume)).isCompletedExceptionally();
+    assertThat(stateOf(IDS)).isEqualTo(State.STOPPED);
+    assertThat(load("other", "x")).isEqualTo(1);
   }
 }

@@ -364,7 +364,8 @@ class StandbyTest extends OperatedCluster {
     standby.call(it -> restoreBackup(it, IDS));
 
     assertRefused(standby, StandbyTest::contents, "erasure");
-    assertRefused(standby, it -> it.resume(IDS), "up to 3");
+    assertRefused(standby, it -> it.resume(IDS), "wide margin");
+    assertRefused(standby, it -> it.resume(IDS, 2), "up to 3");
     assertRefused(standby, it -> it.resume(IDS, 100), "--erase-again");
     standby.call(it -> it.resumeToEraseAgain(IDS, OptionalLong.of(100), false));
     assertThat(standby.<Long>call(it -> load(it, IDS, "promoted"))).isEqualTo(101);

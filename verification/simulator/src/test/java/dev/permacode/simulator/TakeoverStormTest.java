@@ -210,7 +210,7 @@ class TakeoverStormTest {
       client.replace(IDS, "next");
     }
 
-    private static void resumeAsAdvised(Permacode client, long after) {
+    private void resumeAsAdvised(Permacode client, long after) {
       try {
         client.resume(IDS, after);
       } catch (PermacodeException refused) {
@@ -222,6 +222,8 @@ class TakeoverStormTest {
         } else if (advice.contains("drop this one")) {
           // It has an unconfirmed version with another cluster's codes.
           client.drop(IDS);
+        } else if (advice.contains("wide margin")) {
+          resumeAsAdvised(client, shown.keySet().stream().reduce(after, Math::max) + 100);
         }
       }
     }

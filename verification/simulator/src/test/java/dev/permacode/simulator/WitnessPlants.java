@@ -19,7 +19,8 @@ final class WitnessPlants {
   private static final Edit FORGETS_DROPS =
       new Edit("server.witness.DroppedRecords", "filter(counts)", "filter(_ -> false)");
 
-  private static final Edit FORGETS_FLOORS = new Edit(ROUND, "floors.raisedBy(catalog)", "floors");
+  private static final Edit FORGETS_FLOORS =
+      new Edit(ROUND, "floors.raisedBy(catalog, before.entriesWithKin().isEmpty())", "floors");
 
   static final List<Plant> ALL =
       List.of(
@@ -106,7 +107,26 @@ final class WitnessPlants {
           new Plant(
               "a takeover that only its owner file tells of is passed over",
               "test FormerOwnersTest norIfTheStandbysRecordWasLostToo",
-              new Edit(KEEPER, "round.hasAnUntoldTakeover(spec)", "false")),
+              new Edit(KEEPER, "round.hasUntoldCodes(spec)", "false")),
+          new Plant(
+              "a standby forgets that an earlier witness knew its original",
+              "test KnownCodesTest aStandbyOnANewWitnessNeedsACodeWhileItsOriginalHasNotWrittenThere",
+              new Edit("server.witness.CodeFloors", "if (isNewWitness)", "if (false)")),
+          new Plant(
+              "a stop's code passes for the highest on a new witness",
+              "test KnownCodesTest aWordThatNothingIsLostOpensNoOriginalThatWasTakenOver",
+              new Edit(KEEPER, "!round.tellsOfARival(spec)", "false")),
+          new Plant(
+              "an original is resumed below its standby's codes",
+              "test KnownCodesTest anOriginalOnOldDisksGoesOnOnlyAboveItsStandby",
+              new Edit(
+                  "server.witness.Claims",
+                  ".mapToLong(it -> it.head().size())",
+                  ".mapToLong(_ -> 0)")),
+          new Plant(
+              "a resume that loses its race stops every dictionary",
+              "test RivalsTest soDoesOneThatGivesTheCodeJustAsAResumeCommits",
+              new Edit(RIVALS, ".filter(_ -> !isStopped)", ".filter(_ -> false)")),
           new Plant(
               "a missing record tells of no takeover",
               "test RivalsTest aHeldOriginalThatFindsNoRecordVouchesForNothing",
@@ -180,7 +200,8 @@ final class WitnessPlants {
           new Plant(
               "a restore is resumed below another cluster's codes",
               "test BackupTest aNewClusterLearnsTheHighestCodeFromTheOldOnesWitness",
-              new Edit(KEEPER, "catalog.state(spec.id()).isUnresumedRestore()", "false")),
+              new Edit(KEEPER, "catalog.state(spec.id()).isUnresumedRestore()", "false"),
+              new Edit(KEEPER, "round.floorOf(spec)", "0")),
           new Plant(
               "a restore ends without a majority",
               "test BackupTest aRestoreWithoutAMajorityIsOfNoUseUntilItIsRunAgain",

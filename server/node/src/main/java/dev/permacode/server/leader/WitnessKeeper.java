@@ -519,12 +519,28 @@ final class WitnessKeeper {
   }
 
   /** By the last check. */
-  void refuseIfATakeoverIsUntold(DictionarySpec spec) {
-    if (round.hasAnUntoldTakeover(spec)) {
-      throw PermacodeException.invalid(
-          "A copy of '%1$s' has taken it over, and no record in the witness tells how far that came. Find the highest code in use, add a wide margin, and run 'permacode resume %1$s --after CODE'."
-              .formatted(spec.name()));
+  void refuseIfCodesAreUntold(DictionarySpec spec) {
+    if (round.hasUntoldCodes(spec)) {
+      throw untoldCodes(spec);
     }
+  }
+
+  /** By the last check. A stop has a rival's highest code as it was then. */
+  void refuseAStaleCode(DictionarySpec spec, long after) {
+    if (catalog
+            .state(spec.id())
+            .closure()
+            .filter(it -> it.hasRival() && after <= it.highestGiven())
+            .isPresent()
+        && !round.tellsOfARival(spec)) {
+      throw untoldCodes(spec);
+    }
+  }
+
+  private static PermacodeException untoldCodes(DictionarySpec spec) {
+    return PermacodeException.invalid(
+        "Another copy of '%1$s' may have given later codes, and no record in the witness tells how far it came. If its cluster runs, give that this witness first. Otherwise find the highest code in use, add a wide margin, and run 'permacode resume %1$s --after CODE'."
+            .formatted(spec.name()));
   }
 
   /** Of those that the last check found. */

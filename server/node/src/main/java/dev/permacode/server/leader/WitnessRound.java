@@ -14,8 +14,8 @@ import dev.permacode.records.WitnessRecord;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Claims;
 import dev.permacode.server.witness.ClusterRecord;
+import dev.permacode.server.witness.CodeFloors;
 import dev.permacode.server.witness.DroppedRecords;
-import dev.permacode.server.witness.Floors;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Rivals;
 import dev.permacode.server.witness.SetApart;
@@ -143,10 +143,12 @@ final class WitnessRound {
         requireOffice();
         return Optional.of(furthestBeforeAnyFork(before.reached()));
       }
-      Floors floors = Floors.in(before.entriesWithKin());
+      CodeFloors floors = CodeFloors.in(before.entriesWithKin());
       WitnessEntry entry =
           goesOn
-              ? floors.raisedBy(catalog).addTo(entryAfter(apart, lost, claims, rivals))
+              ? floors
+                  .raisedBy(catalog, before.entriesWithKin().isEmpty())
+                  .addTo(entryAfter(apart, lost, claims, rivals))
               : floors.addTo(withDropsAlone(apart));
       requireOffice();
       boolean wasMarked = files.mark(before, witness.originOf(catalog));
@@ -318,8 +320,12 @@ final class WitnessRound {
     return lastRead.map(it -> it.floorOf(spec.origin())).orElse(0L);
   }
 
-  boolean hasAnUntoldTakeover(DictionarySpec spec) {
-    return lastRead.filter(it -> it.hasAnUntoldTakeover(spec.origin())).isPresent();
+  boolean tellsOfARival(DictionarySpec spec) {
+    return lastRead.filter(it -> it.tellsOfARival(spec.origin())).isPresent();
+  }
+
+  boolean hasUntoldCodes(DictionarySpec spec) {
+    return lastRead.filter(it -> it.hasUntoldCodes(spec.origin())).isPresent();
   }
 
   void requireRivalsEvictable(DictionarySpec spec) {

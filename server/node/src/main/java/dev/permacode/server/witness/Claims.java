@@ -172,17 +172,30 @@ public record Claims(
         .toList();
   }
 
-  /** The highest of any cluster's {@link Floors}. */
+  /** The highest code of any cluster's {@link CodeFloors}, or of any other cluster's copy. */
   public long floorOf(long origin) {
-    return Floors.in(allEntries()).of(origin);
+    return copiesElsewhere(origin)
+        .mapToLong(it -> it.head().size())
+        .reduce(CodeFloors.in(allEntries()).of(origin), Math::max);
+  }
+
+  private Stream<Reached> copiesElsewhere(long origin) {
+    return WitnessFiles.reachedIn(strangers.entries().values()).stream()
+        .filter(it -> it.origin() == origin);
+  }
+
+  /** Whether another cluster's record tells of a copy that has given codes. */
+  public boolean tellsOfARival(long origin) {
+    return copiesElsewhere(origin).anyMatch(it -> !it.isFreshRestore());
   }
 
   /**
-   * Whether the copy that last took the origin over is known only by its owner file. Its record and
-   * its catalog have then been lost or gone back, and with them its highest code.
+   * Whether some copy may have given codes that no record here tells of. Either the last to take
+   * the origin over is known only by its owner file, or an earlier witness had its record.
    */
-  public boolean hasAnUntoldTakeover(long origin) {
-    return !witness.owners().isLastOwnedBy(origin, this::isKnownToHaveGoneOn);
+  public boolean hasUntoldCodes(long origin) {
+    return !witness.owners().isLastOwnedBy(origin, this::isKnownToHaveGoneOn)
+        || (CodeFloors.in(own.entriesWithKin()).isOpenEnded(origin) && !tellsOfARival(origin));
   }
 
   private boolean isKnownToHaveGoneOn(long copy) {

@@ -71,7 +71,17 @@ public final class Rivals {
       return !theirs.isDropped() && Standing.isResumedApart(theirs, own);
     }
 
-    Closure stop() {
+    /** A resume that is not yet confirmed may have lifted its stop just as the rival went on. */
+    Optional<Closure> stop() {
+      return hasTakenOver()
+          ? Optional.of(stopForItsTakeover())
+          : fork()
+              .filter(_ -> !isStopped)
+              .map(it -> new Closure(spec.id(), it.advice(), own.head().size() + 1))
+              .map(it -> it.breakingATie(true).withRival(true));
+    }
+
+    private Closure stopForItsTakeover() {
       // The catalog takes no stop for a code that it has been resumed after.
       boolean isTie = own.isResumedAfter(size());
       return new Closure(
@@ -155,8 +165,7 @@ public final class Rivals {
   /** For each dictionary that has to give way, unless it has stopped for those codes already. */
   public List<Closure> newStops() {
     return all().stream()
-        .filter(Rival::hasTakenOver)
-        .map(Rival::stop)
+        .flatMap(it -> it.stop().stream())
         .filter(
             stop ->
                 catalog

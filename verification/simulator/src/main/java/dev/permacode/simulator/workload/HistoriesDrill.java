@@ -602,6 +602,12 @@ public final class HistoriesDrill {
         if (highest.find()) {
           after = Long.parseLong(highest.group(1));
 
+        } else if (advice.contains("wide margin")) {
+          after =
+              told.pairsAbove(info).stream()
+                      .mapToLong(Recollection.Pair::code)
+                      .reduce(after, Math::max)
+                  + 1;
         } else if (advice.contains("The lost rule")) {
           addNulls(client, info.name(), NULL.matcher(advice).results().map(MatchResult::group));
           oldRule = true;

@@ -10,6 +10,6 @@
 
 **Not chosen.** The catalog could copy other clusters' highest codes. They would be stale whenever it mattered, since the other cluster goes on loading until it has changed its witness too. Nor does every restore with no record of its original need `--after`: a restore on another witness is documented, and its operator vouches.
 
-**Test.** `KnownCodesTest`, with a planted bug for each.
+**Test.** `KnownCodesTest`, with a planted bug for each. The third script's control has a plain `resume` of a standby whose witness was lost, which is now refused, so it ran with `--after 2`.
 
 **Cost.** After a witness is replaced, a standby's plain `resume` is refused until its original has written there.

@@ -104,7 +104,8 @@ final class FencePlants {
           new Plant(
               "a standby that gives up a lost takeover takes it out of its record",
               "test FormerOwnersTest norIfItsOwnWasLostWithTheEviction",
-              new Edit(ROUND, "|| standing.isLostTakeover(seen)", "")),
+              new Edit(ROUND, "|| standing.isLostTakeover(seen)", ""),
+              new Edit("server.leader.WitnessKeeper", "round.floorOf(spec)", "0")),
           new Plant(
               "a resume passes over an owner that can't be read",
               "test RivalsTest norIsADamagedOneEvenByALeaderThatNeverReadIt",
@@ -117,7 +118,11 @@ final class FencePlants {
           new Plant(
               "a resume that was stopped before its evictions keeps its number",
               "test RivalsTest norDoesItLetTheNextPassOverAnOriginalThatCannotBeRead",
-              new Edit(CLAIMS, "isNewResume(copy) && !mayGiveCodes(copy)", "false")),
+              new Edit(CLAIMS, "isNewResume(copy) && !mayGiveCodes(copy)", "false"),
+              new Edit(
+                  CLAIMS,
+                  "return copiesElsewhere(origin).anyMatch(",
+                  "return true || copiesElsewhere(origin).anyMatch(")),
           new Plant(
               "a busy rival holds up all of a resuming cluster's loads",
               "test RivalsTest aRivalThatGetsBusyAsAResumeCommitsStopsOnlyThatDictionary",

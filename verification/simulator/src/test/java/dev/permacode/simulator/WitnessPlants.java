@@ -90,8 +90,8 @@ final class WitnessPlants {
               TAKEOVERS,
               new Edit(
                   RIVALS,
-                  "hasTheCode || isUntold",
-                  "(hasTheCode || isUntold) && !theirs.isDropped()")),
+                  "(confirmed.size()) <= size()",
+                  "(confirmed.size()) <= size() && !theirs.isDropped()")),
           new Plant(
               "a new witness takes the head for confirmed",
               TAKEOVERS,

@@ -7,6 +7,7 @@
   It never leaves a holder without a move. If a new node shares a leaving holder's rack, they pair. Otherwise that holder's rack has more than the goal gives it, so another has fewer, and its new node will do.
   A shard that lacks its majority tries the homes that keep racks apart first, and then any. A move that an earlier release began is called off if it crowds a rack. `status` names a crowded rack while replicas move too.
 - **Test:** `MovesAmongZonesTest`, whose storm also erases, imports, renames and restores. Its three scripts of this bug fail without the fix, and two bugs are planted in `ZonePlants`. In the general storms `RacksStayApart` checks every layout that is logged.
+  The tester's script passes as a copy that waits 240 s for the moves, and not 60: with no crowding left to stop at, it has to see them end, which took 76 s on three cores.
 - **Cost:** No more is copied. A replica that must leave its node now waits if the only homes that keep racks apart are down or full. That lasts until they return, or until `--repair-after` takes them out of the goal. With two replicas, a full node is not evacuated into the other holder's rack.
 
 | Option | Verdict |

@@ -2,10 +2,12 @@ package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,6 +180,30 @@ public final class Chain {
       to++;
     }
     return links.subList(from, to);
+  }
+
+  /** The first segments with codes above one size and up to another, as many as a gap may have. */
+  public Reply.Segments segments(long after, long upTo, int most) {
+    LongStream.Builder firstCodes = LongStream.builder();
+    IntStream.Builder counts = IntStream.builder();
+    long strings = 0;
+    int listed = 0;
+    links:
+    for (Link link : between(after, upTo)) {
+      for (int position = link.countThrough(after), end; position < link.count(); position = end) {
+        end = link.endOfSegment(position);
+        strings += end - position;
+        long code = link.codeAt(position);
+        boolean fits = listed == 0 || (listed < most && strings <= RepairWriter.Gap.MOST_STRINGS);
+        if (code > upTo || !fits) {
+          break links;
+        }
+        listed++;
+        firstCodes.add(code);
+        counts.add(end - position);
+      }
+    }
+    return new Reply.Segments(firstCodes.build().toArray(), counts.build().toArray());
   }
 
   public static PermacodeException notInShard() {

@@ -40,6 +40,13 @@ record Link(
     return new Link(slab, 0, digest, new Head(0, count, 0), Spans.skipping(new BitSet(), count, 1));
   }
 
+  /** A size that is below all of its codes, and no lower than any earlier code of its shard. */
+  long sizeBefore() {
+    return adopted != null
+        ? adopted.firstCode() - 1
+        : ((SlabHeader.Merged) slab.header().origin()).codeBefore();
+  }
+
   Numbering numbering() {
     return adopted != null ? adopted : slab.open().segments();
   }

@@ -208,6 +208,41 @@ public final class ShardHolding {
   }
 
   /**
+   * Follows the catalog to its head by the shard's digest there alone. A chain that has that digest
+   * is whole, and one that has another is behind, unless a staged segment may be its next.
+   *
+   * @return false if only the versions' records can tell
+   */
+  public boolean skipTo(Head head, long digest) {
+    linkSpares();
+    Chain current = chain();
+    if (current.through().version() >= head.version()) {
+      return false;
+    } else if (current.digest() == digest) {
+      return replace(current, current.through(head), false);
+    }
+    return !hasUnadopted() && replace(current, current, true);
+  }
+
+  private synchronized boolean hasUnadopted() {
+    return staged.values().stream().anyMatch(it -> it.slab().isPresent() && !it.isAdopted());
+  }
+
+  /** The size after which a sound slab on this disk can take the chain on again, if any can. */
+  public long endOfGap() {
+    long size = chain().through().size();
+    List<Link> sound;
+    synchronized (this) {
+      sound = soundSpares().toList();
+    }
+    return sound.stream()
+        .mapToLong(Link::sizeBefore)
+        .filter(before -> before > size)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
    * The chain as it will be, if all that it lacks of the version is a segment that is written but
    * not yet synced. The catalog's digest is the proof, and other replicas have made it durable.
    */

@@ -3,7 +3,6 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
-import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
@@ -48,9 +47,7 @@ class CatchUpTest implements Observer {
 
   @Override
   public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
-    if (to.equals(late.process())
-        && request instanceof CatalogRequest.History
-        && reply instanceof Reply.Changes window) {
+    if (to.equals(late.process()) && reply instanceof Reply.Changes window) {
       versionsAskedFor += window.changes().size();
     } else if (from.equals(late.process())
         && request instanceof NodeRequest.Pulse
@@ -60,12 +57,12 @@ class CatchUpTest implements Observer {
   }
 
   @Test
-  void itReadsEachMissedVersionAFewTimes() {
+  void itReadsFewerRecordsThanItMissed() {
     returnAfterMissedLoads();
     assertThat(scene.world.runUntil(() -> ready, Duration.ofSeconds(10)))
         .as("it catches up")
         .isTrue();
-    assertThat(versionsAskedFor).isBetween((long) MISSED, 5 * version);
+    assertThat(versionsAskedFor).isBetween(1L, (long) MISSED);
   }
 
   @Test

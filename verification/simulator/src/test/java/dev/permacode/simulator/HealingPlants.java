@@ -110,12 +110,22 @@ final class HealingPlants {
               new Edit(
                   "server.replica.Shards", "Math.min(version, from.version() + ahead)", "version")),
           new Plant(
+              "R4 a far shard skips to the head whatever its digest",
+              new Edit("storage.ShardHolding", "current.digest() == digest", "true")),
+          new Plant(
+              "a repair trusts that some peer's list is right",
+              "test LongHistoryTest aPeerThatListsWrongSegmentsCostsOnlyTime",
+              new Edit(
+                  "server.replica.Repair",
+                  "if (fill(gapsByPeers(far))) { return true; }",
+                  "if (!far.isEmpty()) { return fill(gapsByPeers(far)); }")),
+          new Plant(
               "a repair waits behind verify",
               "test RefillTest aHolderAnswersWhileItsChecksQueue",
               new Edit("server.Node", "_ -> salvages;", "_ -> shardChecks;")),
           new Plant(
               "a window is sized as if each load touched every shard",
-              "test RefillTest smallLoadsAreFetchedInOneRoundTripForEachShard",
+              "test RefillTest soAreTheyByTheRecordsIfNoPeerListsThem",
               new Edit("server.replica.ShardHistory", "parent.version() < end &&", "false &&")),
           new Plant(
               "a client takes only a higher revision",

@@ -46,6 +46,10 @@ class RefillTest implements Observer {
 
   @Test
   void smallLoadsAreFetchedInOneRoundTripForEachShard() {
+    assertOneRoundTripForEachShard();
+  }
+
+  private void assertOneRoundTripForEachShard() {
     late.losePower();
     Scene.Client writer = scene.new Client();
     Dictionary ids = writer.open();
@@ -58,6 +62,12 @@ class RefillTest implements Observer {
     scene.world.runFor(Duration.ofSeconds(10));
     assertThat(ready).isTrue();
     assertThat(answered).hasSizeBetween(SHARDS / 2, SHARDS);
+  }
+
+  @Test
+  void soAreTheyByTheRecordsIfNoPeerListsThem() {
+    LongHistoryTest.leaveOutOfEachList(scene, MISSED);
+    assertOneRoundTripForEachShard();
   }
 
   @Test

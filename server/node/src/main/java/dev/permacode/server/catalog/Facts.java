@@ -209,6 +209,27 @@ public final class Facts {
         catalog.lastErasure(request.dictionary()));
   }
 
+  public Reply.Changes change(CatalogRequest.ChangeWithCode request) {
+    long[] version = {catalog.read(request.dictionary(), log -> log.versionOf(request.code()))};
+    return history(
+        new CatalogRequest.History(request.dictionary(), version, new int[] {request.shard()}));
+  }
+
+  /** It reads no record, so it costs the same at any age. */
+  public Reply.ShardDigests digests(CatalogRequest.DigestsAtHead request) {
+    return catalog.read(
+        request.dictionary(),
+        log -> {
+          if (request.version() > log.head().version()) {
+            throw noSuchVersion(request.version(), log);
+          }
+          return new Reply.ShardDigests(
+              log.digestsOf(request.shards()),
+              log.lineage(),
+              catalog.lastErasure(request.dictionary()));
+        });
+  }
+
   public Reply.Erased erased(CatalogRequest.ListErased request) {
     long dictionary = request.dictionary();
     long through = record(dictionary, request.upTo()).version().version();
@@ -299,12 +320,15 @@ public final class Facts {
         dictionary,
         log -> {
           if (version < 1 || version > log.head().version()) {
-            throw new PermacodeException(
-                Kind.NOT_FOUND,
-                "There is no version %d; the newest is %d."
-                    .formatted(version, log.head().version()));
+            throw noSuchVersion(version, log);
           }
           return log.read(version, most);
         });
+  }
+
+  private static PermacodeException noSuchVersion(long version, VersionLog log) {
+    return new PermacodeException(
+        Kind.NOT_FOUND,
+        "There is no version %d; the newest is %d.".formatted(version, log.head().version()));
   }
 }

@@ -157,6 +157,10 @@ final class VersionLog {
     return lineage.through(version).count(spec);
   }
 
+  long[] digestsOf(int[] shards) {
+    return Arrays.stream(shards).mapToLong(shard -> shardDigests[shard]).toArray();
+  }
+
   LongSummaryStatistics shardSizes() {
     return Arrays.stream(shardSizes).summaryStatistics();
   }

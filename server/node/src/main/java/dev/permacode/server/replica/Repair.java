@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
@@ -74,7 +75,10 @@ final class Repair {
   private final Map<Integer, Long> underWay = new ConcurrentHashMap<>();
 
   private final Queue<RepairFile> files = new ConcurrentLinkedQueue<>();
+
+  /** Whether the gaps that are being filled have given a file. */
   private volatile boolean hasGained;
+
   private volatile long missingStrings;
   private volatile String trouble = "";
 
@@ -134,11 +138,48 @@ final class Repair {
         shards.holdings.shards().stream()
             .filter(s -> s.isBehind() && Shards.lacks(s, target) && chosen.test(s))
             .toList();
+    List<ShardHolding> far =
+        shards.backup.isRestoring ? List.of() : shards.history.farFrom(target, behind);
+    List<ShardHolding> near = new ArrayList<>(behind);
+    near.removeAll(Set.copyOf(far));
+    boolean nearGained = fillByRecords(near, target);
+    return (!far.isEmpty() && fillFar(far, target)) || nearGained;
+  }
+
+  /** Only the records can tell what a shard lacks if no peer's list helps. */
+  private boolean fillFar(List<ShardHolding> far, long target) {
+    if (fill(gapsByPeers(far))) {
+      return true;
+    }
+    shards.findNextSteps(far);
+    return fillByRecords(
+        far.stream().filter(s -> s.isBehind() && Shards.lacks(s, target)).toList(), target);
+  }
+
+  private List<RepairWriter.Gap> gapsByPeers(List<ShardHolding> far) {
+    PeerPlan plan = new PeerPlan(shards, this::ask);
+    int mostSteps = shards.history.stepsForEachOf(far.size());
+    Queue<RepairWriter.Gap> gaps = new ConcurrentLinkedQueue<>();
+    machine
+        .scheduler()
+        .parallel(
+            far.size(),
+            threads(),
+            i -> {
+              List<Integer> sources = sourcesOf(far.get(i).shard());
+              plan.gapOf(far.get(i), sources.subList(1, sources.size()), mostSteps)
+                  .ifPresent(gaps::add);
+            });
+    return gaps.stream().sorted(Comparator.comparingInt(RepairWriter.Gap::shard)).toList();
+  }
+
+  private boolean fillByRecords(List<ShardHolding> all, long target) {
+    List<ShardHolding> behind = all;
     // A shard that nobody can supply must not hold up those that are further along.
     while (!behind.isEmpty()) {
       Head from = Shards.earliest(behind);
       ShardHistory.Window window = shards.history.after(from, target, behind);
-      if (fill(behind, window)) {
+      if (fill(gapsIn(window, behind))) {
         return true;
       }
       behind =
@@ -149,11 +190,15 @@ final class Repair {
     return false;
   }
 
-  private boolean fill(List<ShardHolding> behind, ShardHistory.Window window) {
-    List<RepairWriter.Gap> gaps =
-        behind.stream()
-            .flatMap(s -> s.gap(window.from(), window.steps(s.shard())).stream())
-            .toList();
+  private static List<RepairWriter.Gap> gapsIn(
+      ShardHistory.Window window, List<ShardHolding> behind) {
+    return behind.stream()
+        .flatMap(s -> s.gap(window.from(), window.steps(s.shard())).stream())
+        .toList();
+  }
+
+  private boolean fill(List<RepairWriter.Gap> gaps) {
+    hasGained = false;
     missingStrings = gaps.stream().mapToLong(RepairWriter.Gap::strings).sum();
     List<List<RepairWriter.Gap>> byFile = byFile(gaps);
     int threads = Math.ceilDiv(threads(), Math.clamp(byFile.size(), 1, FILES_FILLED_AT_ONCE));
@@ -330,18 +375,23 @@ final class Repair {
     if (node == machine.membership().id()) {
       return shards.holdings.reading(() -> shards.salvage(request));
     }
+    return ask(node, request).map(reply -> reply.blocks().getFirst()).orElse(NO_STRINGS);
+  }
+
+  /** Empty if the node has failed a call of this pass. */
+  private <R extends Reply> Optional<R> ask(int node, NodeRequest<R> request) {
     if (!unreachable.contains(node)) {
       Duration patience =
           silent.contains(node) && !asksEveryNode ? PATIENCE_WITH_THE_SILENT : PATIENCE;
       try {
-        Reply.Blocks reply = machine.membership().call(node, request).await(patience);
+        R reply = machine.membership().call(node, request).await(patience);
         silent.remove(node);
-        return reply.blocks().getFirst();
+        return Optional.of(reply);
       } catch (PermacodeException e) {
         unreachable.add(node);
         silent.add(node);
       }
     }
-    return NO_STRINGS;
+    return Optional.empty();
   }
 }

@@ -28,6 +28,15 @@ final class ShardHistory {
   /** So few versions are cheap to ask for, and a relay fetches them once for its group. */
   static final int FEW_VERSIONS = 16;
 
+  /** A shard that lacks more is brought up without each version's record. */
+  static final int MOST_NEAR_VERSIONS = 256;
+
+  /** A node with little memory has room for fewer, at about this much for each. */
+  private static final int BYTES_PER_NEAR_VERSION = 256 << 10;
+
+  /** Earlier nodes know neither of the requests that take the records' place. */
+  private static final int LEVEL_OF_SHORTCUTS = 7;
+
   private static final int VERSIONS_PER_QUESTION = 1024;
 
   /** A repair that can't go on reads its window again at each try. */
@@ -89,9 +98,49 @@ final class ShardHistory {
   }
 
   private List<Change> learn(Reply.Changes answer) {
-    extend(answer.lineage());
-    erasures.learnThrough(answer.lastErasure());
+    learn(answer.lineage(), answer.lastErasure());
     return answer.changes();
+  }
+
+  private void learn(Lineage told, long lastErasure) {
+    extend(told);
+    erasures.learnThrough(lastErasure);
+  }
+
+  /** The shards that lack too many versions before that one to read the record of each. */
+  List<ShardHolding> farFrom(long version, List<ShardHolding> shards) {
+    long near = Math.clamp(machine.memoryBytes() / BYTES_PER_NEAR_VERSION, 2, MOST_NEAR_VERSIONS);
+    return machine.membership().topology().level() < LEVEL_OF_SHORTCUTS
+        ? List.of()
+        : shards.stream().filter(shard -> Shards.lacks(shard, version - near)).toList();
+  }
+
+  /** The digests that the shards have at the catalog's head, which is at least that version. */
+  Reply.ShardDigests digestsAtHead(long version, List<ShardHolding> shards) {
+    int[] numbers = shards.stream().mapToInt(ShardHolding::shard).toArray();
+    Reply.ShardDigests told =
+        machine.membership().ask(new CatalogRequest.DigestsAtHead(dictionary, version, numbers));
+    learn(told.lineage(), told.lastErasure());
+    machine.seenVersions().saw(dictionary, told.lineage().head());
+    return told;
+  }
+
+  /** What the version that has the code added to the shard. */
+  Change changeWith(long code, int shard) {
+    Change change =
+        learn(machine.membership().ask(new CatalogRequest.ChangeWithCode(dictionary, shard, code)))
+            .getFirst();
+    machine.seenVersions().saw(dictionary, change.head());
+    return change;
+  }
+
+  /** How many steps each of so many shards may have in memory at once. */
+  int stepsForEachOf(int shards) {
+    return Math.clamp(roomForSteps() / shards, FEW_VERSIONS, VERSIONS_PER_WINDOW);
+  }
+
+  private long roomForSteps() {
+    return machine.memoryBytes() / 16 / BYTES_PER_STEP;
   }
 
   private synchronized void extend(Lineage told) {
@@ -108,7 +157,7 @@ final class ShardHistory {
    */
   Window after(Head from, long target, List<ShardHolding> shards) {
     long end = Math.min(target, from.version() + VERSIONS_PER_WINDOW);
-    long roomForSteps = machine.memoryBytes() / 16 / BYTES_PER_STEP;
+    long roomForSteps = roomForSteps();
     int[] numbers = shards.stream().mapToInt(ShardHolding::shard).toArray();
     Map<Integer, List<Step>> steps = new HashMap<>();
     Head parent = from;

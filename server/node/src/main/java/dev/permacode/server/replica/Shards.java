@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.storage.Chain;
@@ -22,10 +23,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,6 +129,16 @@ final class Shards {
   byte[] salvage(NodeRequest.Salvage wanted) {
     return holdings.salvage(
         wanted.shard(), wanted.firstCodes(), wanted.counts(), wanted.unconfirmed());
+  }
+
+  /** None of a shard that is not here, since a failure would keep the asker from its others. */
+  Reply.Segments segments(NodeRequest.ListSegments wanted) {
+    return holdings.reading(
+        () ->
+            holdings
+                .find(wanted.shard())
+                .map(it -> it.chain().segments(wanted.after(), wanted.upTo(), wanted.most()))
+                .orElse(new Reply.Segments(new long[0], new int[0])));
   }
 
   /** Whether this node has seen versions that the catalog seems to lack. */
@@ -278,6 +291,11 @@ final class Shards {
     advanced.raise();
   }
 
+  /** Takes each shard by the records to just before the segment that it lacks. */
+  void findNextSteps(List<ShardHolding> behind) {
+    following.run(() -> follow(behind, target(), UnaryOperator.identity()));
+  }
+
   /**
    * Works out the codes of what these shards have left here, so that their holders can fetch it.
    */
@@ -294,9 +312,36 @@ final class Shards {
     follow(holdings.shards().stream().filter(chosen).toList(), version);
   }
 
-  /** Looks no further ahead than it has just come, so a shard that is stuck costs little. */
   private void follow(List<ShardHolding> chosen, long version) {
-    List<ShardHolding> shards = chosen;
+    follow(chosen, version, shards -> skipFarOnes(shards, version));
+  }
+
+  /** Returns the shards that must still be followed version by version. */
+  private List<ShardHolding> skipFarOnes(List<ShardHolding> shards, long version) {
+    List<ShardHolding> far = backup.isRestoring ? List.of() : history.farFrom(version, shards);
+    if (far.isEmpty()) {
+      return shards;
+    }
+    Reply.ShardDigests atHead = history.digestsAtHead(version, far);
+    Head head = atHead.lineage().head();
+    noteConfirmed(head.version());
+    Set<ShardHolding> left = new LinkedHashSet<>(shards);
+    for (int i = 0; i < far.size(); i++) {
+      if (far.get(i).skipTo(head, atHead.digests()[i])) {
+        left.remove(far.get(i));
+      }
+    }
+    return List.copyOf(left);
+  }
+
+  /**
+   * Looks no further ahead than it has just come, so a shard that is stuck costs little.
+   *
+   * @param shortcut comes before each window, and returns the shards that need it
+   */
+  private void follow(
+      List<ShardHolding> chosen, long version, UnaryOperator<List<ShardHolding>> shortcut) {
+    List<ShardHolding> shards = shortcut.apply(chosen);
     for (long reached = -1, start = 0; !shards.isEmpty(); ) {
       Head from = earliest(shards);
       start = from.version() == reached ? start : from.version();
@@ -323,10 +368,11 @@ final class Shards {
                             shard.follow(window.from(), window.to(), window.steps(shard.shard())));
               });
       shards =
-          IntStream.range(0, followed.length)
-              .filter(i -> followed[i] && lacks(walking.get(i), version))
-              .mapToObj(walking::get)
-              .toList();
+          shortcut.apply(
+              IntStream.range(0, followed.length)
+                  .filter(i -> followed[i] && lacks(walking.get(i), version))
+                  .mapToObj(walking::get)
+                  .toList());
     }
   }
 

@@ -148,7 +148,18 @@ final class ErasurePlants {
               "a lease runs from its answer",
               "test LeasesTest anAnswerThatWaitedOutAPauseRenewsNothing",
               new Edit(
-                  LEASES, "new Granted(lease, start)", "new Granted(lease, scheduler.nanoTime())")),
+                  LEASES, "new Granted(lease, start)", "new Granted(lease, clock.nanoTime())")),
+          new Plant(
+              "a lease stands while its machine is suspended",
+              "test LeasesTest norAtANodeWhoseMachineWasSuspended",
+              new Edit("server.lease.LeaseClock", "skew().leapt() + ", "")),
+          new Plant(
+              "a node that has yet to take stock is believed to owe nothing",
+              "test PurgeDeadlinesTest aNodeThatStartsOwesItsPurgeUntilItHasTakenStock",
+              new Edit(
+                  "server.leader.StatusReport",
+                  "Pulses.hasCountedPurges(it, of -> of == id)",
+                  "true")),
           new Plant(
               "a leader renews a lease without a majority",
               "test LeasesTest aLeaderThatIsCutOffRenewsNoLease",

@@ -39,6 +39,19 @@ class LeasesTest extends StaleNode {
     assertThat(decodeAtTheStaleNode()).isCompletedExceptionally();
   }
 
+  /** Its steady clock stands meanwhile, as on Linux. */
+  @Test
+  void norAtANodeWhoseMachineWasSuspended() {
+    isolateWithALease();
+    long start = scene.world.nanos();
+    stale.process().pause();
+    change("erase");
+    stale.process().stepClock(Duration.ofNanos(start - scene.world.nanos()));
+    stale.process().resume();
+
+    assertThat(decodeAtTheStaleNode()).isCompletedExceptionally();
+  }
+
   private void change(String command) {
     if (command.equals("erase")) {
       call(it -> it.dictionary(IDS).latest().erase(FIRST).awaitHidden());

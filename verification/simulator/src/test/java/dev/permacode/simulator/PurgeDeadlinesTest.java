@@ -183,6 +183,28 @@ class PurgeDeadlinesTest extends OperatedCluster {
     assertThat(has(scene.host(0), ANN)).isTrue();
   }
 
+  /** It alone still has the value, and the leader is asked all through its start. */
+  @Test
+  void aNodeThatStartsOwesItsPurgeUntilItHasTakenStock() {
+    Host absent =
+        cluster.hosts().stream().filter(it -> it.leadingTerm() == 0).findFirst().orElseThrow();
+    absent.losePower();
+    pass(Duration.ofSeconds(3));
+    erase(ANN);
+    assertThat(cluster.hosts()).filteredOn(it -> has(it, ANN)).containsExactly(absent);
+
+    absent.startIfDown();
+    absent.process().slowBy(50);
+    Scene.Client monitor = scene.new Client(cluster.leader().orElseThrow().address());
+    for (int i = 0; i < 3000 && has(absent, ANN); i++) {
+      long purgeBy = monitor.call(Permacode::status).dictionaries().getFirst().purgeByMillis();
+      assertThat(purgeBy > 0 || !has(absent, ANN)).isTrue();
+      pass(Duration.ofMillis(10));
+    }
+    pass(Duration.ofSeconds(30));
+    assertThat(status().purgeByMillis()).isZero();
+  }
+
   @Test
   void aNodeThatIsDownOwesItsPurgeUntilItReturns() {
     long deadline = eraseWithin(TERM, ANN).purgeBy().orElseThrow().toEpochMilli();

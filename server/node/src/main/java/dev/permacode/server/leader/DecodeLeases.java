@@ -130,12 +130,12 @@ public final class DecodeLeases {
             .flatMap(voter -> pulses.recentHealthAt(voter).stream())
             .filter(Reply.Health::matchedWitness)
             .count();
-    return matched > voters.size() / 2;
+    return matched > voters.size() / 2 && !watch.clock.hasLeaptWithin(pulses.longestSilence());
   }
 
   /** A lease that rests on a listing runs from that listing's start. */
   private Duration leftOf(Optional<ListWatch.Look> look) {
-    return look.map(it -> Lease.LONGEST.minus(office.scheduler.since(it.startNanos())))
+    return look.map(it -> Lease.LONGEST.minus(watch.clock.since(it.leaseStartNanos())))
         .orElse(Duration.ZERO);
   }
 

@@ -1,6 +1,7 @@
 package dev.permacode.server.leader;
 
 import dev.permacode.core.env.Signal;
+import dev.permacode.server.lease.LeaseClock;
 import dev.permacode.server.witness.ErasureFiles;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,11 +17,19 @@ final class ListWatch {
 
   /**
    * @param isTheClusters false for a witness that is missing, whose listing proves nothing
+   * @param leaseStartNanos the same start, by the {@link #clock}
    */
-  record Look(ErasureFiles.Listing listing, boolean isTheClusters, long number, long startNanos) {}
+  record Look(
+      ErasureFiles.Listing listing,
+      boolean isTheClusters,
+      long number,
+      long startNanos,
+      long leaseStartNanos) {}
 
   /** Raised as each listing ends. */
   final Signal news;
+
+  final LeaseClock clock;
 
   private final Office office;
   private final ErasureFiles files;
@@ -33,6 +42,7 @@ final class ListWatch {
   ListWatch(Office office, ErasureFiles files) {
     this.office = office;
     this.files = files;
+    this.clock = new LeaseClock(office.scheduler);
     this.news = new Signal(office.scheduler);
   }
 
@@ -51,7 +61,7 @@ final class ListWatch {
    * waited for only until the listing has had that much patience.
    */
   Optional<Look> renewedIfOlder(Duration age, Duration patience) {
-    if (last.filter(it -> office.scheduler.since(it.startNanos()).compareTo(age) < 0).isEmpty()) {
+    if (last.filter(it -> clock.since(it.leaseStartNanos()).compareTo(age) < 0).isEmpty()) {
       CompletableFuture<?> listing;
       Duration waited;
       synchronized (this) {
@@ -93,11 +103,13 @@ final class ListWatch {
 
   private boolean list(long number) {
     long start = office.scheduler.nanoTime();
+    long leaseStart = clock.nanoTime();
     ErasureFiles.Listing listing = files.list();
     long cluster = office.consensus.identity();
     long identity = office.catalog.witness();
     Set<Long> adopters = identity == 0 ? Set.of(cluster) : files.adoptersAs(identity);
-    Optional<Look> look = Optional.of(new Look(listing, adopters.contains(cluster), number, start));
+    Optional<Look> look =
+        Optional.of(new Look(listing, adopters.contains(cluster), number, start, leaseStart));
     if (!adopters.isEmpty()) {
       lastSound = look;
     }

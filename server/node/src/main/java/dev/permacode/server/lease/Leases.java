@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's {@link Lease} on each dictionary. It is renewed only while it is used: by the leader,
  * or by the witness if the leader doesn't answer soon. Its time runs from before the node asked, so
- * neither a late answer nor a pause can lengthen it. The clock only bounds how long a change takes
- * to hold everywhere.
+ * neither a late answer nor a pause can lengthen it. It goes by a {@link LeaseClock}, so neither
+ * can a suspension.
  */
 public final class Leases {
   /** A lease that is in use is renewed in the background once no more than this is left. */
@@ -55,6 +55,7 @@ public final class Leases {
   private record Reading(Tidings tidings, long startNanos) {}
 
   private final Scheduler scheduler;
+  private final LeaseClock clock;
   private final Witness witness;
   private final WitnessFiles files;
   private final ErasureFiles erasures;
@@ -84,6 +85,7 @@ public final class Leases {
       Asking leader) {
     this.noted = noted;
     this.scheduler = scheduler;
+    this.clock = new LeaseClock(scheduler);
     this.witness = witness;
     this.files = witness.files();
     this.erasures = witness.erasures();
@@ -153,7 +155,7 @@ public final class Leases {
 
   private Optional<Reading> readingWithin(Duration time) {
     return Optional.ofNullable(lastReading)
-        .filter(it -> scheduler.since(it.startNanos()).compareTo(time) <= 0);
+        .filter(it -> clock.since(it.startNanos()).compareTo(time) <= 0);
   }
 
   public HiddenStrings newHiddenStrings(DictionarySpec spec) {
@@ -166,7 +168,7 @@ public final class Leases {
       reading =
           scheduler.fork(
               () -> {
-                long start = scheduler.nanoTime();
+                long start = clock.nanoTime();
                 notes.add(process);
                 lastReading =
                     new Reading(Tidings.read(files, erasures, cluster.getAsLong()), start);
@@ -189,7 +191,7 @@ public final class Leases {
     /** The last reading that knew the dictionary. */
     private @Nullable Reading vouching;
 
-    private long notBeforeNanos = scheduler.nanoTime();
+    private long notBeforeNanos = clock.nanoTime();
     private CompletableFuture<?> asking = DONE;
     private CompletableFuture<?> renewal = DONE;
     private Deadline pause = new Deadline(scheduler, Duration.ZERO);
@@ -203,7 +205,7 @@ public final class Leases {
 
     synchronized void end() {
       fresh = null;
-      notBeforeNanos = scheduler.nanoTime();
+      notBeforeNanos = clock.nanoTime();
     }
 
     Optional<Lease> use() {
@@ -222,7 +224,7 @@ public final class Leases {
               .orElse(true);
       if (isDue && renewal.isDone()) {
         pause = new Deadline(scheduler, SHORTEST_PAUSE);
-        long start = scheduler.nanoTime();
+        long start = clock.nanoTime();
         renewal = scheduler.fork(() -> renew(start));
       }
       return granted.map(Granted::lease);
@@ -270,7 +272,7 @@ public final class Leases {
     }
 
     private Optional<Lease> leaseFrom(Reading read) {
-      return scheduler.since(read.startNanos()).compareTo(Lease.LONGEST) < 0
+      return clock.since(read.startNanos()).compareTo(Lease.LONGEST) < 0
           ? read.tidings().leaseOf(dictionary, noted.apply(dictionary))
           : Optional.empty();
     }
@@ -280,8 +282,7 @@ public final class Leases {
     }
 
     private Duration left(Granted granted) {
-      return Duration.ofMillis(granted.lease().millis())
-          .minus(scheduler.since(granted.askedAtNanos()));
+      return Duration.ofMillis(granted.lease().millis()).minus(clock.since(granted.askedAtNanos()));
     }
 
     private boolean renew(long startNanos) {
@@ -315,7 +316,7 @@ public final class Leases {
     }
 
     private boolean takeLeadersAnswer() {
-      long start = scheduler.nanoTime();
+      long start = clock.nanoTime();
       Lease lease;
       try {
         lease = (Lease) leader.ask(new CatalogRequest.RenewLease(dictionary, process));

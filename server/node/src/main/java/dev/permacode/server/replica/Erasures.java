@@ -47,6 +47,9 @@ final class Erasures {
   private volatile Known known = new Known(0, Set.of(), Set.of());
   private volatile Optional<Holdings.PurgeOwed> owed = Optional.empty();
 
+  /** The {@link Known#version} for which {@link #owed} was worked out, or -1 after a start. */
+  private volatile long countedThrough = -1;
+
   /**
    * The files have been told of all that the versions up to this one erased in these shards. Those
    * versions carry out these lists.
@@ -172,16 +175,17 @@ final class Erasures {
 
   /** Works out afresh what the files owe, for {@link #purge} and {@link #isTimeToPurge}. */
   private void takeStock() {
-    if (holdings.erased().isEmpty()) {
-      return;
+    long version = known.version;
+    if (!holdings.erased().isEmpty()) {
+      stocktaking.run(
+          () ->
+              owed =
+                  Drops.keptOriginalOf(machine, holdings.spec().id())
+                      .flatMap(_ -> holdings.erased().oldest())
+                      .map(grace -> new Holdings.PurgeOwed(grace, 0))
+                      .or(this::oldestOwedHereOrByTwin));
     }
-    stocktaking.run(
-        () ->
-            owed =
-                Drops.keptOriginalOf(machine, holdings.spec().id())
-                    .flatMap(_ -> holdings.erased().oldest())
-                    .map(grace -> new Holdings.PurgeOwed(grace, 0))
-                    .or(this::oldestOwedHereOrByTwin));
+    countedThrough = version;
   }
 
   private Optional<Holdings.PurgeOwed> oldestOwedHereOrByTwin() {
@@ -208,9 +212,12 @@ final class Erasures {
         .map(grace -> new Holdings.PurgeOwed(grace, 0));
   }
 
+  /** One with no deadline says that this node has yet to work out what it owes. */
   Optional<Reply.Purge> purge() {
-    return owed.map(
-        it -> new Reply.Purge(holdings.spec().id(), it.grace().deadlineMillis(), it.bytes()));
+    long id = holdings.spec().id();
+    boolean isUncounted = countedThrough < heardOf.get();
+    return owed.map(it -> new Reply.Purge(id, it.grace().deadlineMillis(), it.bytes()))
+        .or(() -> Optional.of(new Reply.Purge(id, 0, 0)).filter(_ -> isUncounted));
   }
 
   boolean isTimeToPurge() {

@@ -221,6 +221,19 @@ class Package(unittest.TestCase):
         coded = self.users.get_or_assign(table, "u", kind="integer", invalid="null")
         self.assertEqual((coded.invalid, coded.table["u_code"].to_pylist()), (1, [None, 1]))
 
+    def test_so_may_values_that_are_too_long(self) -> None:
+        plain = pa.array(["7" * 65536, "7", "7" * 65536])
+        for column in plain, plain.dictionary_encode():
+            table = pa.table({"u": column})
+            with self.assertRaisesRegex(permacode.Refused, "65536 bytes"):
+                self.users.get_or_assign(table, "u", kind="integer")
+            for coded in (
+                self.users.get_or_assign(table, "u", kind="integer", invalid="null"),
+                self.users.encode(table, "u", kind="integer", missing="null"),
+            ):
+                codes = coded.table["u_code"].to_pylist()
+                self.assertEqual((coded.invalid, codes), (2, [None, 1, None]))
+
     def test_a_get_or_assign_whose_answer_is_lost_is_repeated(self) -> None:
         table = pa.table({"u": USERS})
         with ForgetfulRelay(losses=2) as relay:

@@ -7,6 +7,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.arrow.IpcMessage;
+import dev.permacode.gateway.service.UnfitCells;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +57,8 @@ final class ArrowStreamTest {
   private static List<String> read(List<IpcMessage> stream) {
     var left = new ArrayDeque<IpcMessage>();
     stream.forEach(sent -> left.add(new IpcMessage(sent.header().duplicate(), sent.body())));
-    ColumnReader reader = new ColumnReader(List.of(left::poll), 1 << 20, _ -> {});
+    ColumnReader reader =
+        new ColumnReader(List.of(left::poll), 1 << 20, _ -> {}, new UnfitCells(false));
     List<String> values = new ArrayList<>();
     Strings run = new Strings();
     // Damage may make it a column of nulls, which can be of any length.

@@ -80,6 +80,23 @@ final class JsonTest {
   }
 
   @Test
+  void whatNoValueCanBeIsANullForACallThatAsksForNulls() throws Exception {
+    gateway.cli().run("create", "junk", "--as", "integer").succeeded();
+    String values =
+        "{'dictionary': 'junk', 'values': ['%s', 'cut \\ud83d', 'x', 7]"
+            .formatted("x".repeat(65_536));
+
+    assertThat(post("get_or_assign", values + "}")).contains("Index 0").endsWith("400");
+    assertThat(post("encode", values + "}")).contains("Index 0").endsWith("400");
+    for (String answer :
+        List.of(
+            post("get_or_assign", values + ", 'invalid': 'null'}"),
+            post("encode", values + ", 'missing': 'null'}"))) {
+      assertThat(answer).contains("\"invalid\":3", "\"codes\":[null,null,null,1]");
+    }
+  }
+
+  @Test
   void callersThatWaitTogetherShareLoadsAndAreJudgedAlone() throws Exception {
     gateway.cli().run("create", "joined", "--as", "integer", "--max-invalid", "10%").succeeded();
     IntFunction<String> body =

@@ -37,17 +37,22 @@ record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onM
     Snapshot snapshot = snapshot();
     return window -> {
       window.advance(WINDOW_ROWS);
-      return lookUp(snapshot, partition, window.values());
+      return lookUp(snapshot, partition, window.valuesUpTo(mostBytes()));
     };
+  }
+
+  /** A cell that is too long for a value is invalid, so a find takes it for a null. */
+  private int mostBytes() {
+    return onMiss == OnMiss.NULL ? Strings.MAX_VALUE_BYTES : Integer.MAX_VALUE;
   }
 
   @Override
   public Optional<Literal> ofConstant(@Nullable Object constant) {
     Strings cell = new Strings();
-    if (constant == null) {
+    byte[] bytes = constant instanceof UTF8String text ? text.getBytes() : (byte[]) constant;
+    if (bytes == null || bytes.length > mostBytes()) {
       cell.addNull();
     } else {
-      byte[] bytes = constant instanceof UTF8String text ? text.getBytes() : (byte[]) constant;
       cell.add(bytes, 0, bytes.length);
     }
     Codes code = codesOf(snapshot(), "a constant", cell);

@@ -36,6 +36,18 @@ class SqlChecks extends Checks {
   }
 
   @Test
+  void aValueThatIsTooLongIsFoundAsNull() {
+    plain.load(Strings.of(List.of("x")));
+    String values = " FROM (SELECT repeat('x', 1 + int(id) * 65535) AS v FROM range(2))";
+
+    assertThat(rows("SELECT permacode_find(v, $AT)" + values)).hasToString("[[1], [null]]");
+    assertThat(rows("SELECT 1 FROM range(2) WHERE id = permacode_find(repeat('x', 65536), $AT)"))
+        .isEmpty();
+    assertThatThrownBy(() -> rows("SELECT permacode_encode(v, $AT)" + values))
+        .hasStackTraceContaining("65536 bytes");
+  }
+
+  @Test
   void bitmapsCountAsTheRowsDo() {
     rows(
         "CREATE TEMP VIEW days AS SELECT day, campaign, permacode_bitmap_agg(code) AS b FROM events GROUP BY 1, 2");

@@ -5,6 +5,8 @@ import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.arrow.ColumnType.Form;
+import dev.permacode.gateway.service.UnfitCells;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,19 +30,23 @@ final class Batches {
    * Good until the next is read.
    *
    * @param entries what the column's numbers stand for, if it is dictionary-encoded
+   * @param unfitEntries those that are nulls only since no value can be what they were
    */
-  record Batch(Column column, @Nullable Strings entries, boolean isText) {}
+  record Batch(Column column, @Nullable Strings entries, BitSet unfitEntries, boolean isText) {}
 
   private final List<Source> streams;
   private final long maxDictionaryBytes;
   private final Consumer<Mark> checkMark;
+  private final UnfitCells unfit;
   private @Nullable List<Mark> marks;
   private int turn;
 
   Batches(
       List<Supplier<@Nullable IpcMessage>> streams,
       long maxDictionaryBytes,
-      Consumer<Mark> checkMark) {
+      Consumer<Mark> checkMark,
+      UnfitCells unfit) {
+    this.unfit = unfit;
     this.maxDictionaryBytes = maxDictionaryBytes;
     this.checkMark = checkMark;
     this.streams = streams.stream().map(Source::new).toList();
@@ -74,6 +80,7 @@ final class Batches {
   private final class Source {
     private final Supplier<@Nullable IpcMessage> messages;
     private final Strings entries = new Strings();
+    private final BitSet unfitEntries = new BitSet();
     private @Nullable ColumnType type;
     private @Nullable ColumnType entryType;
     private boolean isText;
@@ -94,6 +101,7 @@ final class Batches {
             return new Batch(
                 new Column(Objects.requireNonNull(type), rows, next.body()),
                 entryType == null ? null : entries,
+                unfitEntries,
                 isText);
           }
           default -> throw new IllegalArgumentException("No such message is part of a table.");
@@ -139,7 +147,9 @@ final class Batches {
       Column added = new Column(Objects.requireNonNull(entryType), batch.data(), message.body());
       long ofOthers = streams.stream().mapToLong(Source::bytesOfEntries).sum() - bytesOfEntries();
       for (int i = 0; i < added.rows(); i++) {
-        added.addValue(i, entries);
+        int row = i;
+        boolean fits = unfit.tryAdding(() -> added.addValue(row, entries), entries);
+        unfitEntries.set(entries.count() - 1, !fits);
         if (ofOthers + bytesOfEntries() > maxDictionaryBytes) {
           throw PermacodeException.invalid(
               "The column's categories take over %d MiB. Send it as plain strings."

@@ -5,7 +5,9 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.service.Rules;
+import dev.permacode.gateway.service.UnfitCells;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,7 +23,9 @@ public final class ColumnReader {
   private static final int RUN_BYTES = 2 << 20;
 
   private final Batches batches;
+  private final UnfitCells unfit;
   private @Nullable Strings entries;
+  private BitSet unfitEntries = new BitSet();
   private @Nullable Column column;
   private Optional<Mark> addedMark = Optional.empty();
 
@@ -38,8 +42,12 @@ public final class ColumnReader {
    * @param marks is shown each of the column's marks before any of its rows are read
    */
   public ColumnReader(
-      List<Supplier<@Nullable IpcMessage>> streams, long maxDictionaryBytes, Consumer<Mark> marks) {
-    this.batches = new Batches(streams, maxDictionaryBytes, marks);
+      List<Supplier<@Nullable IpcMessage>> streams,
+      long maxDictionaryBytes,
+      Consumer<Mark> marks,
+      UnfitCells unfit) {
+    this.batches = new Batches(streams, maxDictionaryBytes, marks, unfit);
+    this.unfit = unfit;
   }
 
   /** Before any row is read: a mark that came apart from the column, and vouches like its own. */
@@ -79,10 +87,8 @@ public final class ColumnReader {
           at += added;
           continue;
         }
-        if (entries == null || from.isNull(at)) {
-          from.addValue(at, run);
-        } else {
-          addEntry(entries, (int) Objects.checkIndex(from.integer(at), entries.count()), run);
+        if (!addRow(from, at, run)) {
+          unfit.countRow();
         }
         at++;
       }
@@ -92,12 +98,18 @@ public final class ColumnReader {
     row = at;
   }
 
-  private static void addEntry(Strings entries, int index, Strings run) {
+  /** Returns false if it has added a null for an unfit cell. */
+  private boolean addRow(Column from, int at, Strings run) {
+    if (entries == null || from.isNull(at)) {
+      return unfit.tryAdding(() -> from.addValue(at, run), run);
+    }
+    int index = (int) Objects.checkIndex(from.integer(at), entries.count());
     if (entries.isNull(index)) {
       run.addNull();
     } else {
       run.add(entries, index);
     }
+    return !unfitEntries.get(index);
   }
 
   /** The next rows of a column of codes, or null at its end. */
@@ -164,6 +176,7 @@ public final class ColumnReader {
       }
       column = next.column();
       entries = next.entries();
+      unfitEntries = next.unfitEntries();
       isText = next.isText();
     }
     return column;

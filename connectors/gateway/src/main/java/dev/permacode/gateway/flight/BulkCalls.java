@@ -28,6 +28,7 @@ import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
 import dev.permacode.gateway.service.Turns;
+import dev.permacode.gateway.service.UnfitCells;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -107,7 +108,7 @@ public final class BulkCalls {
         dictionaries.named(request.dictionary()).onBehalfOf(caller).begin(request.options())) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       try {
-        rows.read(column(streams, BulkCalls::refuseCodes), load::newStream);
+        rows.read(column(streams, BulkCalls::refuseCodes, new UnfitCells(false)), load::newStream);
       } catch (PermacodeException failure) {
         if (failure.kind() == PermacodeException.Kind.INVALID) {
           load.refuse(failure.getMessage());
@@ -130,13 +131,15 @@ public final class BulkCalls {
 
   private void getOrAssign(
       Request.Assign request, Streams streams, Optional<Identity> caller, Turns.Turn turn) {
-    Strings values = readFew(column(streams, BulkCalls::refuseCodes));
+    UnfitCells unfit = request.newUnfitCells();
+    Strings values = readFew(column(streams, BulkCalls::refuseCodes, unfit));
     streams.checkCommitAsked();
     Assigned assigned = assigners.getOrAssign(caller, request, values, turn);
     answerCommitted(
         () -> {
           streams.sendSchema(
-              ColumnWriter.codeSchema(assigned.mark(), dictionaries.report(request, assigned)));
+              ColumnWriter.codeSchema(
+                  assigned.mark(), dictionaries.report(request, assigned, unfit)));
           streams.sendBatch(ColumnWriter.batch(assigned.codes()));
         });
   }
@@ -169,14 +172,16 @@ public final class BulkCalls {
     Snapshot snapshot = dictionaries.at(request, caller);
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
       ValueRows rows = new ValueRows(scheduler, lanes);
-      rows.read(column(streams, BulkCalls::refuseCodes), encoder::newStream);
+      UnfitCells unfit = request.newUnfitCells();
+      rows.read(column(streams, BulkCalls::refuseCodes, unfit), encoder::newStream);
       encoder.finish();
       if (!request.missesAreNull()) {
         rows.requireCodes(snapshot);
       }
       streams.sendSchema(
           ColumnWriter.codeSchema(
-              snapshot.mark(), dictionaries.report(request, snapshot, rows.invalid())));
+              snapshot.mark(),
+              dictionaries.report(request, snapshot, rows.invalid() + unfit.rows())));
       rows.sendCodes(streams::sendBatch);
     }
   }
@@ -192,7 +197,8 @@ public final class BulkCalls {
     try (Spool spool = new Spool(scheduler, spill, new Budget(budget.keptBytes()))) {
       CodeRows rows =
           new CodeRows(snapshot, request.binary(), scheduler, lanes, streams::sendBatch);
-      ColumnReader codes = column(streams, mark -> snapshot.checkMark(mark, "the column"));
+      ColumnReader codes =
+          column(streams, mark -> snapshot.checkMark(mark, "the column"), new UnfitCells(false));
       request.pin().mark().ifPresent(codes::addMark);
       rows.read(codes, spool);
       streams.sendSchema(
@@ -201,7 +207,7 @@ public final class BulkCalls {
     }
   }
 
-  private ColumnReader column(Streams streams, Consumer<Mark> marks) {
-    return new ColumnReader(streams.receivers(), budget.messageBytes(), marks);
+  private ColumnReader column(Streams streams, Consumer<Mark> marks, UnfitCells unfit) {
+    return new ColumnReader(streams.receivers(), budget.messageBytes(), marks, unfit);
   }
 }

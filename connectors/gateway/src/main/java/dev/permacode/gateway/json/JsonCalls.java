@@ -16,6 +16,7 @@ import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
 import dev.permacode.gateway.service.Rules;
 import dev.permacode.gateway.service.Turns;
+import dev.permacode.gateway.service.UnfitCells;
 import dev.permacode.web.Route;
 import dev.permacode.web.WebRequest;
 import dev.permacode.web.WebResponse;
@@ -77,8 +78,8 @@ public final class JsonCalls {
     return WebResponse.json(bytes.toByteArray());
   }
 
-  private static Strings values(Fields fields) {
-    return fields.requiredArray("values", array -> JsonRows.values(array, fields.binary()));
+  private static Strings values(Fields fields, UnfitCells unfit) {
+    return fields.requiredArray("values", array -> JsonRows.values(array, fields.binary(), unfit));
   }
 
   private static Turns.Turn awaitTurnToLoad(Fields fields, WebRequest call) {
@@ -88,7 +89,7 @@ public final class JsonCalls {
 
   private WebResponse load(Fields fields, WebRequest call) {
     Turns.Turn turn = awaitTurnToLoad(fields, call);
-    Strings values = values(fields);
+    Strings values = values(fields, new UnfitCells(false));
     Request.Load request = fields.whole(Request.Load::of);
     turn.awaitCluster(values.count(), call.body().length);
     Loaded loaded =
@@ -103,32 +104,36 @@ public final class JsonCalls {
 
   private WebResponse getOrAssign(Fields fields, WebRequest call) {
     Turns.Turn turn = awaitTurnToLoad(fields, call);
-    Strings values = values(fields);
+    UnfitCells unfit = Request.Assign.of(fields).newUnfitCells();
+    Strings values = values(fields, unfit);
     Request.Assign request = fields.whole(Request.Assign::of);
     Assigned assigned = assigners.getOrAssign(call.caller(), request, values, turn);
     return line(
-        dictionaries.report(request, assigned), answer -> JsonRows.write(assigned.codes(), answer));
+        dictionaries.report(request, assigned, unfit),
+        answer -> JsonRows.write(assigned.codes(), answer));
   }
 
   private WebResponse encode(Fields fields, WebRequest call) {
-    Strings values = values(fields);
+    UnfitCells unfit = Request.Encode.of(fields).newUnfitCells();
+    Strings values = values(fields, unfit);
     Request.Encode request = fields.whole(Request.Encode::of);
     // A kind of its own may need a survey, which takes far more memory than the rows do.
     if (request.reading().kind() == ValueKind.BYTES) {
       ((Turns.Turn) call.pass()).awaitLookup(values.count(), call.body().length);
     }
     return dictionaries.encode(
-        request, call.caller(), snapshot -> encode(request, values, snapshot));
+        request, call.caller(), snapshot -> encode(request, values, unfit, snapshot));
   }
 
-  private WebResponse encode(Request.Encode request, Strings values, Snapshot snapshot) {
+  private WebResponse encode(
+      Request.Encode request, Strings values, UnfitCells unfit, Snapshot snapshot) {
     LongAdder invalid = new LongAdder();
     Codes codes =
         request.missesAreNull()
             ? snapshot.find(snapshot.values(values, _ -> invalid.increment()))
             : snapshot.encode(values, Rules.places(0), Rules.MISSING_ADVICE);
     return line(
-        dictionaries.report(request, snapshot, invalid.sum()),
+        dictionaries.report(request, snapshot, invalid.sum() + unfit.rows()),
         answer -> JsonRows.write(codes, answer));
   }
 

@@ -5,6 +5,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Decimals;
 import dev.permacode.gateway.service.Rules;
+import dev.permacode.gateway.service.UnfitCells;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.stream.LongStream;
@@ -16,11 +17,13 @@ import tools.jackson.core.JsonToken;
 final class JsonRows {
   private JsonRows() {}
 
-  static Strings values(JsonParser array, boolean binary) {
+  static Strings values(JsonParser array, boolean binary, UnfitCells unfit) {
     Strings values = new Strings();
     try {
       while (array.nextToken() != JsonToken.END_ARRAY) {
-        add(array, binary, values);
+        if (!unfit.tryAdding(adding(array, binary, values), values)) {
+          unfit.countRow();
+        }
       }
     } catch (PermacodeException e) {
       throw Rules.atIndex(values.count(), e);
@@ -32,21 +35,21 @@ final class JsonRows {
     return value.hasToken(JsonToken.VALUE_STRING) || value.hasToken(JsonToken.VALUE_NUMBER_INT);
   }
 
-  private static void add(JsonParser value, boolean binary, Strings values) {
+  /** It refuses a cell of the wrong type at once. */
+  private static Runnable adding(JsonParser value, boolean binary, Strings values) {
     if (value.hasToken(JsonToken.VALUE_NULL)) {
-      values.addNull();
+      return values::addNull;
     } else if (binary) {
       byte[] bytes = fromBase64(value);
-      values.add(bytes, 0, bytes.length);
+      return () -> values.add(bytes, 0, bytes.length);
     } else if (value.hasToken(JsonToken.VALUE_STRING)) {
-      addText(value, values);
+      return () -> addText(value, values);
     } else if (value.hasToken(JsonToken.VALUE_NUMBER_INT)) {
-      values.add(value.getNumberValue().toString());
-    } else {
-      throw PermacodeException.invalid(
-          "A value must be a string, a whole number or null. A floating-point number may have lost"
-              + " an id's last digits.");
+      return () -> values.add(value.getNumberValue().toString());
     }
+    throw PermacodeException.invalid(
+        "A value must be a string, a whole number or null. A floating-point number may have lost"
+            + " an id's last digits.");
   }
 
   private static void addText(JsonParser value, Strings values) {

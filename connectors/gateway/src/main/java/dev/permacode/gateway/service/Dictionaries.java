@@ -140,9 +140,9 @@ public final class Dictionaries {
     return report;
   }
 
-  public Map<String, Object> report(Request.Assign assign, Assigned assigned) {
+  public Map<String, Object> report(Request.Assign assign, Assigned assigned, UnfitCells unfit) {
     Map<String, Object> report = report(assign.dictionary(), assigned.mark());
-    report.put("invalid", assigned.invalid());
+    report.put("invalid", assigned.invalid() + unfit.rows());
     return report;
   }
 

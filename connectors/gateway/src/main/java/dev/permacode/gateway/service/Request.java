@@ -51,6 +51,10 @@ public final class Request {
                 throw PermacodeException.invalid("\"invalid\" must be \"rule\" or \"null\".");
           });
     }
+
+    public UnfitCells newUnfitCells() {
+      return new UnfitCells(onInvalid == OnInvalid.NULL);
+    }
   }
 
   /** The fields that say how cells become values. */
@@ -84,6 +88,10 @@ public final class Request {
         case "null" -> new Encode(pin, reading, true);
         default -> throw PermacodeException.invalid("\"missing\" must be \"error\" or \"null\".");
       };
+    }
+
+    public UnfitCells newUnfitCells() {
+      return new UnfitCells(missesAreNull);
     }
   }
 

@@ -94,7 +94,7 @@ public final class Window {
   /** Valid until the next call. */
   public Strings valuesOfPairs() {
     values.clear();
-    forEachRow(row -> addValue(row.getStruct(column, 2), 1));
+    forEachRow(row -> addValue(row.getStruct(column, 2), 1, Integer.MAX_VALUE));
     return values;
   }
 
@@ -108,14 +108,19 @@ public final class Window {
 
   /** The values of a column of strings or bytes. Valid until the next call. */
   public Strings values() {
+    return valuesUpTo(Integer.MAX_VALUE);
+  }
+
+  /** The same, with a null for each cell that has more bytes. */
+  public Strings valuesUpTo(int mostBytes) {
     values.clear();
-    forEachRow(row -> addValue(row, column));
+    forEachRow(row -> addValue(row, column, mostBytes));
     return isText ? values.markAsText() : values;
   }
 
   /** A row holds a string as its offset and its length, in one word, and then its bytes. */
-  private void addValue(UnsafeRow row, int field) {
-    if (row.isNullAt(field)) {
+  private void addValue(UnsafeRow row, int field, int mostBytes) {
+    if (row.isNullAt(field) || (int) row.getLong(field) > mostBytes) {
       values.addNull();
       return;
     }

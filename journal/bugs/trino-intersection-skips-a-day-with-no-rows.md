@@ -1,7 +1,7 @@
 # Trino's intersection skipped a day with no rows
 
 - **Found by:** an independent tester (a model)
-- **How it showed:** Each day's bitmap was made beside a `count(DISTINCT site)`. Nobody came on the second day, and the users of both days were counted as 1,000.
+- **How it showed:** Each day's bitmap was made beside a `count(DISTINCT site)`. Nobody came on the second day, and all of the first day's users were counted as users of both.
 - **Cause:** Trino rewrites a mix of distinct and plain aggregates into two steps, and the second gives null over no rows for any function but its own counts. `permacode_intersect_agg` skipped that null.
 - **Fix:** In Trino, `permacode_intersect_agg` refuses a group that has both bitmaps and nulls, and names both ways on.
 - **Test:** `PluginTest.checkNullsInAnIntersection`, which also follows both pieces of advice. It failed without the fix.

@@ -1,5 +1,6 @@
 package dev.permacode.iceberg.catalog;
 
+import dev.permacode.core.security.SecretFilter;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.iceberg.io.LocationFileIO;
 import java.io.Closeable;

@@ -1,5 +1,6 @@
 package dev.permacode.store.s3;
 
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.AccessDeniedException;
@@ -57,9 +58,20 @@ final class Requests {
           e instanceof S3Exception refusal && isDenial(refusal)
               ? new AccessDeniedException(subject.toString(), null, whyDenied(refusal))
               : new FileSystemException(subject.toString(), null, reason(e));
-      failure.initCause(e);
+      // Callers go by a refusal's code. A stack trace would show any cause's own words.
+      if (e instanceof S3Exception refusal) {
+        failure.initCause(withoutWords(refusal));
+      }
       throw failure;
     }
+  }
+
+  private static Throwable withoutWords(S3Exception refusal) {
+    AwsErrorDetails details = refusal.awsErrorDetails();
+    return refusal.toBuilder()
+        .message("")
+        .awsErrorDetails(details == null ? null : details.toBuilder().errorMessage("").build())
+        .build();
   }
 
   /** Wrong or expired keys are no denial: callers pass over what they may not see. */
@@ -74,7 +86,7 @@ final class Requests {
 
   private static String wordsOf(RuntimeException failure) {
     String words = failure instanceof SdkException e ? e.rawMessage() : failure.getMessage();
-    return String.valueOf(words).replaceFirst("\\.$", "");
+    return SentKeys.withoutSecrets(String.valueOf(words)).replaceFirst("\\.$", "");
   }
 
   /** Empty if the answer had no body. */
@@ -102,7 +114,7 @@ final class Requests {
     } else if (said.startsWith("Unable to load credentials")) {
       return "no keys were found. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
     } else if (!(failure instanceof SdkException)) {
-      return "no request could be made (%s). Check the AWS settings".formatted(said);
+      return "no request could be made (%s). Check the AWS settings, and that AWS_SESSION_TOKEN and the keys have no line break".formatted(said);
     }
     return "no answer came from the store (%s). Check the network, and AWS_ENDPOINT_URL"
         .formatted(said);
@@ -127,6 +139,7 @@ final class Requests {
                       calls
                           .retryStrategy(retries())
                           .addExecutionInterceptor(new WholeAnswers())
+.addExecutionInterceptor(new SentKeys())
                           .apiCallAttemptTimeout(LONGEST_ATTEMPT))
               .build();
     }

@@ -4,6 +4,7 @@ import static dev.permacode.store.Audience.EVERYONE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.permacode.store.FileReplacedException;
 import dev.permacode.store.Location;
@@ -13,6 +14,8 @@ import dev.permacode.testkit.HttpProxy.Rule;
 import dev.permacode.testkit.Minio;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
 import java.nio.channels.Channels;
 import java.nio.file.AccessDeniedException;
@@ -23,10 +26,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Where S3, or the way to it, is unlike a folder. */
@@ -223,6 +228,32 @@ final class S3TrapsTest {
                 ? HttpProxy.answer(400, "")
                 : HttpProxy.error(400, "ExpiredToken"));
     assertThatThrownBy(file::status).hasMessageContaining("refuses these keys (ExpiredToken)");
+  }
+
+  @Test
+  void noFailureQuotesTheKeys() {
+    BiFunction<String, String, Location> withKeys =
+        (id, token) ->
+            new S3Store(
+                    () ->
+                        S3Client.builder()
+                            .endpointOverride(proxy.endpoint())
+                            .credentialsProvider(
+                                () -> AwsSessionCredentials.create(id, "x", token)))
+                .at("s3://" + bucket + "/a");
+    proxy.follow(
+        _ ->
+            HttpProxy.answer(
+                400, "<Error><Code>Odd</Code><Message>Not whole-HUSH</Message></Error>"));
+    for (Location secret :
+        List.of(
+            withKeys.apply("id", "wrapped-HUSH\nrest-HUSH"),
+            withKeys.apply("wrapped-HUSH\nrest-HUSH", "token"),
+            withKeys.apply("id", "whole-HUSH"))) {
+      StringWriter trace = new StringWriter();
+      catchThrowableOfType(IOException.class, secret::open).printStackTrace(new PrintWriter(trace));
+      assertThat(trace.toString()).contains("***").doesNotContain("HUSH");
+    }
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.permacode.iceberg.catalog;
+package dev.permacode.core.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Takes secrets out of what libraries, drivers and servers say, since they quote their input. */
-final class SecretFilter {
+public final class SecretFilter {
   private static final String HIDDEN = "***";
 
   private static final Pattern SECRET_SETTING =
@@ -22,12 +22,12 @@ final class SecretFilter {
   private static final Pattern SECRET_BY_PLACE =
       Pattern.compile("(?<=://)\\S+(?=@)|(?<=\\S\\?)\\S+=\\S+|(?<=\\b(Bearer|Basic) )\\S{8,}");
 
-  static final SecretFilter FOR_ADDRESSES = new SecretFilter(Map.of());
+  public static final SecretFilter FOR_ADDRESSES = new SecretFilter(Map.of());
 
   /** The longest first, since one may be part of another. */
   private final List<String> secrets;
 
-  SecretFilter(Map<String, String> settings) {
+  public SecretFilter(Map<String, String> settings) {
     secrets =
         settings.entrySet().stream()
             .filter(setting -> SECRET_SETTING.matcher(setting.getKey()).matches())
@@ -40,7 +40,7 @@ final class SecretFilter {
             .toList();
   }
 
-  String clean(String text) {
+  public String clean(String text) {
     String cleaned = text;
     for (String secret : secrets) {
       cleaned = cleaned.replace(secret, HIDDEN);

@@ -33,6 +33,7 @@ final class BackupCommand extends DictionaryCommand {
   boolean stopped;
 
   @Mixin final WorkersOption onWorkers = new WorkersOption();
+  @Mixin final SoleWriterOption soleWriter = new SoleWriterOption();
 
   @Override
   void checkUsage() {
@@ -48,11 +49,12 @@ final class BackupCommand extends DictionaryCommand {
         WorkersCarrier workers =
             onWorkers.isGiven ? Workers.of(permacode).carrying(folder) : null) {
       Carrier.Maker carrier = workers != null ? workers : LocalCarrier.of(folder);
+      BackupRun.Destination place = new BackupRun.Destination(folder, carrier, soleWriter.isGiven);
       Watcher watcher = (count, total) -> progress.show("Backing up", count, total);
       done =
           stopped
-              ? BackupRun.backUpStopped(permacode, name, folder, carrier, watcher)
-              : BackupRun.backUp(permacode, name, folder, carrier, watcher);
+              ? BackupRun.backUpStopped(permacode, name, place, watcher)
+              : BackupRun.backUp(permacode, name, place, watcher);
     }
     printer.print(
         done,

@@ -53,8 +53,16 @@ final class BackupFolder {
   private final Location folder;
   private @Nullable Set<String> names;
 
+  /** Whether two writers are known to be kept apart, by the store or on the user's word. */
+  private boolean isFenced;
+
   BackupFolder(Location folder) {
+    this(folder, false);
+  }
+
+  BackupFolder(Location folder, boolean isSoleWriter) {
     this.folder = folder;
+    this.isFenced = isSoleWriter;
   }
 
   private <T> T access(Access<T> work) {
@@ -100,7 +108,7 @@ final class BackupFolder {
   }
 
   BackupFolder listedAfresh() {
-    return new BackupFolder(folder);
+    return new BackupFolder(folder, isFenced);
   }
 
   boolean hasManifest(int run) {
@@ -188,17 +196,30 @@ final class BackupFolder {
     return PermacodeException.damaged("The backup %s is damaged: %s.".formatted(folder, how));
   }
 
-  /** Makes an empty folder a backup's. */
+  /** Makes an empty folder a backup's. A run does this before it writes. */
   void claim() {
-    if (names().contains(LABEL)) {
-      return;
-    } else if (names().stream()
-        .anyMatch(
-            name -> runOf(name) == 0 && !name.startsWith(".") && !name.equals("lost+found"))) {
-      throw PermacodeException.invalid(
-          folder + " has other files. Give each dictionary's backup a folder of its own.");
+    if (!names().contains(LABEL)) {
+      if (names().stream()
+          .anyMatch(
+              name -> runOf(name) == 0 && !name.startsWith(".") && !name.equals("lost+found"))) {
+        throw PermacodeException.invalid(
+            folder + " has other files. Give each dictionary's backup a folder of its own.");
+      }
+      access(() -> folder.resolve(LABEL).create(READERS, new byte[0]));
     }
-    access(() -> folder.resolve(LABEL).create(READERS, new byte[0]));
+    requireFence();
+  }
+
+  /** If two runs could both create one manifest, the loser would delete the winner's strings. */
+  private void requireFence() {
+    isFenced = isFenced || access(folder::isSafeToShare);
+    if (!isFenced) {
+      throw PermacodeException.invalid(
+          folder
+              + " is in a store that can't keep two backups apart, such as a disk with no hard links or a"
+              + " mounted bucket. Use another folder or the bucket's own s3:// path, or if no two"
+              + " backups to it can ever overlap, add --sole-writer.");
+    }
   }
 
   /**
@@ -239,7 +260,7 @@ final class BackupFolder {
     boolean isSame = Arrays.equals(bytes, bytesOf(name));
     if (isNew && !isSame) {
       // A spoilt manifest would hide all of the sound ones before it.
-      delete(name);
+      remove(name);
       sync();
       throw changedOnWriting(name);
     }
@@ -316,6 +337,11 @@ final class BackupFolder {
   }
 
   void delete(String name) {
+    requireFence();
+    remove(name);
+  }
+
+  private void remove(String name) {
     access(
         () -> {
           folder.resolve(name).delete();

@@ -29,6 +29,16 @@ import org.jspecify.annotations.Nullable;
  * Adds to a backup the versions that it lacks, from one replica of each shard, while loads go on.
  */
 public final class BackupRun {
+  /**
+   * Where a backup goes, and what carries its strings there.
+   *
+   * @param isSoleWriter the user's word that no other run overlaps this one
+   */
+  public record Destination(Location folder, Carrier.Maker carrier, boolean isSoleWriter) {
+    public static Destination of(Location folder) {
+      return new Destination(folder, LocalCarrier.of(folder), false);
+    }
+  }
 
   private final ClientContext context;
   private final ShardMap shardMap;
@@ -61,31 +71,31 @@ public final class BackupRun {
 
   public static Summary backUp(
       Permacode cluster, String dictionary, Location to, BackupSizes sizes, Watcher watcher) {
-    return backUpLatest(cluster, dictionary, to, LocalCarrier.of(to, sizes), sizes, watcher);
+    return backUpLatest(
+        cluster,
+        dictionary,
+        new Destination(to, LocalCarrier.of(to, sizes), false),
+        sizes,
+        watcher);
   }
 
   public static Summary backUp(
-      Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, Watcher watcher) {
-    return backUpLatest(cluster, dictionary, to, carrier, BackupSizes.DEFAULT, watcher);
+      Permacode cluster, String dictionary, Destination to, Watcher watcher) {
+    return backUpLatest(cluster, dictionary, to, BackupSizes.DEFAULT, watcher);
   }
 
   private static Summary backUpLatest(
-      Permacode cluster,
-      String dictionary,
-      Location to,
-      Carrier.Maker carrier,
-      BackupSizes sizes,
-      Watcher watcher) {
+      Permacode cluster, String dictionary, Destination to, BackupSizes sizes, Watcher watcher) {
     // It fails if this client has seen versions that the cluster has lost.
     var _ = cluster.dictionary(dictionary).latest();
-    BackupRun run = start(cluster, dictionary, to, carrier, sizes);
+    BackupRun run = start(cluster, dictionary, to, sizes);
     return run.run(run.latest(), watcher);
   }
 
   /** Backs up a stopped dictionary, which has no latest version, as far as it was confirmed. */
   public static Summary backUpStopped(
-      Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, Watcher watcher) {
-    BackupRun run = start(cluster, dictionary, to, carrier, BackupSizes.DEFAULT);
+      Permacode cluster, String dictionary, Destination to, Watcher watcher) {
+    BackupRun run = start(cluster, dictionary, to, BackupSizes.DEFAULT);
     DictionaryInfo stopped =
         cluster.list().stream()
             .filter(it -> it.id() == run.spec.id() && it.state() == DictionaryInfo.State.STOPPED)
@@ -98,10 +108,11 @@ public final class BackupRun {
   }
 
   private static BackupRun start(
-      Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, BackupSizes sizes) {
+      Permacode cluster, String dictionary, Destination to, BackupSizes sizes) {
     ClientContext context = cluster.context();
     Topology topology = context.ask(new CatalogRequest.Describe(dictionary, Long.MAX_VALUE));
-    return new BackupRun(new ShardMap(context, topology), new BackupFolder(to), carrier, sizes);
+    BackupFolder folder = new BackupFolder(to.folder, to.isSoleWriter);
+    return new BackupRun(new ShardMap(context, topology), folder, to.carrier, sizes);
   }
 
   private Lineage latest() {

@@ -52,6 +52,8 @@ class BackupFolderTest extends ScriptedCluster {
   /** Hears each operation and its file, once it is done. */
   private BiConsumer<String, String> after = (_, _) -> {};
 
+  private boolean isSafeToShare = true;
+
   BackupFolderTest() {
     super(new Scene(1, 3, 2, 1 << 30));
   }
@@ -63,7 +65,10 @@ class BackupFolderTest extends ScriptedCluster {
             new Class<?>[] {Location.class},
             (_, method, arguments) -> {
               try {
-                Object result = method.invoke(real, arguments);
+                Object result =
+                    method.getName().equals("isSafeToShare")
+                        ? isSafeToShare
+                        : method.invoke(real, arguments);
                 if (method.getName().equals("flush")) {
                   durable = new TreeMap<>(folder.files());
                 }
@@ -109,6 +114,26 @@ class BackupFolderTest extends ScriptedCluster {
         };
     failure(Kind.UNAVAILABLE, this::backUp);
     after = (_, _) -> {};
+  }
+
+  @Test
+  void aFolderThatCannotKeepTwoRunsApartNeedsTheUsersWord() {
+    isSafeToShare = false;
+    BackupRun.Destination alone =
+        new BackupRun.Destination(watched(folder), LocalCarrier.of(folder), true);
+    load(IDS, "apple");
+    assertThat(failure(Kind.INVALID, this::backUp)).contains("--sole-writer");
+    assertThat(folder.files()).containsOnlyKeys("permacode-backup");
+    call(it -> BackupRun.backUp(it, IDS, alone, Watcher.NONE));
+
+    load(IDS, "banana");
+    call(BackupFolderTest::eraseTheFirst);
+    Set<String> before = Set.copyOf(folder.files().keySet());
+    assertThat(failure(Kind.INVALID, this::backUp)).contains("--sole-writer");
+    assertThat(folder.files()).containsOnlyKeys(before);
+
+    call(it -> BackupRun.backUp(it, IDS, alone, Watcher.NONE));
+    assertThat(sizeRestoredAfterAPowerCut()).isEqualTo(2);
   }
 
   @Test

@@ -68,7 +68,7 @@ abstract class OperatedCluster extends ScriptedCluster {
   void saveDropAndRestoreTheStopped(String name) {
     backup = backup.resolve("stopped");
     Location folder = new LocalFile(backup);
-    call(it -> BackupRun.backUpStopped(it, name, folder, LocalCarrier.of(folder), Watcher.NONE));
+    call(it -> BackupRun.backUpStopped(it, name, BackupRun.Destination.of(folder), Watcher.NONE));
     call(it -> it.drop(name));
     restoreBackupAs(name);
   }

@@ -1,7 +1,7 @@
 package dev.permacode.iceberg.catalog;
 
-import dev.permacode.core.security.SecretFilter;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.SecretFilter;
 import dev.permacode.iceberg.io.LocationFileIO;
 import java.io.Closeable;
 import java.io.IOException;

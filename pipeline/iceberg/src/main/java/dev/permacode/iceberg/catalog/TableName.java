@@ -1,7 +1,7 @@
 package dev.permacode.iceberg.catalog;
 
-import dev.permacode.core.security.SecretFilter;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.SecretFilter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;

@@ -1,6 +1,5 @@
 package dev.permacode.store.s3;
 
-import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.AccessDeniedException;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -114,7 +114,8 @@ final class Requests {
     } else if (said.startsWith("Unable to load credentials")) {
       return "no keys were found. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
     } else if (!(failure instanceof SdkException)) {
-      return "no request could be made (%s). Check the AWS settings, and that AWS_SESSION_TOKEN and the keys have no line break".formatted(said);
+      return "no request could be made (%s). Check the AWS settings, and that AWS_SESSION_TOKEN and the keys have no line break"
+          .formatted(said);
     }
     return "no answer came from the store (%s). Check the network, and AWS_ENDPOINT_URL"
         .formatted(said);
@@ -139,7 +140,7 @@ final class Requests {
                       calls
                           .retryStrategy(retries())
                           .addExecutionInterceptor(new WholeAnswers())
-.addExecutionInterceptor(new SentKeys())
+                          .addExecutionInterceptor(new SentKeys())
                           .apiCallAttemptTimeout(LONGEST_ATTEMPT))
               .build();
     }

@@ -117,7 +117,7 @@ The tester's last find was that macros in mixed case, such as `{{AdvertiserID}}`
 Whether the dictionary already has digests was not used, since the order of calls would then decide. In a column of bytes, a cell with a UUID's version is never text, so no real UUID is lost, and `José.Müller123` gets a code.
 A cell whose UUID is held is always that UUID, so no id that an earlier release let in loses its code. That holds in [the load's own version](bugs/rerun-gives-a-code-for-a-null.md) too.
 
-### Why two changes from 0.6.0 stay
+### Why 0.7.0 kept two changes from 0.6.0
 
 In a column of bytes, some junk in mixed case now gets a code. In a column of text, 1 raw digest in 200,000 is now invalid. Neither gives an id a second code, and no rule was found that ends either.
 
@@ -132,6 +132,14 @@ In a column of bytes, some junk in mixed case now gets a code. In a column of te
 | The other rows decide | That is 0.6.0's rule, under which a call of one row lost 1 digest in 3,000. |
 | The dictionary's ids decide | The order of loads then decides, a first load has nothing to go by, and a rerun may differ. |
 | The rule says whether raw digests are expected | It would end both, but only for those who set it. Either default keeps one of the two changes. |
+
+### The rule says whether digests are expected
+
+The last row won in the end, once a tester (a model) had shown [junk that became a user](bugs/junk-of-sixteen-bytes-becomes-a-user.md). The two defaults are not equally bad. Junk that gets a code is silent and permanent. A digest that is taken for junk refuses its load, and the message names the option. UUIDs with a version are touched by neither.
+
+With the option, plain words stay invalid. Taking every cell would end the last 1 in 600 million, but `unknown_user_id_` would then be a user for those who set it.
+
+In messages the field is one that 0.7.0's clients pass over. They read a column of bytes as the option does, so it can be set before the clients are replaced, and no load is refused in between.
 
 ## Cost
 

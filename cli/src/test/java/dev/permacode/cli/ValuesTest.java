@@ -83,6 +83,19 @@ final class ValuesTest extends Workbench {
   }
 
   @Test
+  void aDigestThatLooksLikeTextIsInvalidUntilTheRuleExpectsDigests() throws Exception {
+    run("alter", "--as", "uuid").succeeded();
+    write("a.txt", "k]7~Q{x!0aZ@p#R;\n");
+    run("load", "a.txt").failed(1, "permacode alter " + dictionary + " --raw-digests`");
+    assertThat(run("alter", "--raw-digests").succeeded().out()).contains("may be digests");
+    assertThat(run("load", "a.txt", "--json").json().get("size").asInt()).isOne();
+
+    assertThat(run("alter", "--no-raw-digests").succeeded().out()).doesNotContain("digests");
+    run("encode", "a.txt", "--out", "-").succeeded();
+    run("load", write("b.txt", "NotAvailable(12)\n")).failed(1, "Invalid values");
+  }
+
+  @Test
   void aMarkerThatWasLetInStopsNoLaterLoad() throws Exception {
     write("a.txt", "shoes\nnull\n");
     run("load", "a.txt", "--exact").succeeded();

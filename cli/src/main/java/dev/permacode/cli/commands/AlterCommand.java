@@ -1,5 +1,6 @@
 package dev.permacode.cli.commands;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.values.Cells;
@@ -36,7 +37,8 @@ final class AlterCommand extends DictionaryCommand {
       @Nullable String as,
       List<String> nulls,
       String maxInvalid,
-      @Nullable Long maxNew) {}
+      @Nullable Long maxNew,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rawDigests) {}
 
   @Override
   boolean reportsAChange() {
@@ -57,7 +59,8 @@ final class AlterCommand extends DictionaryCommand {
             rule.kindGiven() ? rule.kind().toString() : null,
             rule.nulls(),
             rule.maxInvalid().toString(),
-            rule.maxNew() == Rule.NO_LIMIT ? null : rule.maxNew()),
+            rule.maxNew() == Rule.NO_LIMIT ? null : rule.maxNew(),
+            rule.rawDigests()),
         describe(rule));
   }
 
@@ -78,6 +81,9 @@ final class AlterCommand extends DictionaryCommand {
     }
     if (rule.forms().size() > 1 || rule.strays().length > 0) {
       lines.add("Ids that it held in other spellings keep their codes, which slows loads.");
+    }
+    if (rule.rawDigests()) {
+      lines.add("Its raw UUIDs may be digests that look like text.");
     }
     if (!rule.nulls().isEmpty()) {
       lines.add(

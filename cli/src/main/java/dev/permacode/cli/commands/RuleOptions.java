@@ -37,15 +37,27 @@ final class RuleOptions {
       description = "Refuse a load that adds more strings. At first 'unlimited'.")
   @Nullable Long maxNew;
 
+  @Option(
+      names = "--raw-digests",
+      negatable = true,
+      description =
+          "Raw UUIDs may be digests such as MD5's, so take those that look like text too.")
+  @Nullable Boolean rawDigests;
+
   boolean isEmpty() {
-    return kind == null && nulls.isEmpty() && maxInvalid == null && maxNew == null;
+    return kind == null
+        && nulls.isEmpty()
+        && maxInvalid == null
+        && maxNew == null
+        && rawDigests == null;
   }
 
   Rule applyTo(Rule old) {
     return (kind == null ? old : old.withKind(kind))
         .withMoreNulls(nulls)
         .withMaxInvalid(maxInvalid == null ? old.maxInvalid() : maxInvalid)
-        .withMaxNew(maxNew == null ? old.maxNew() : maxNew);
+        .withMaxNew(maxNew == null ? old.maxNew() : maxNew)
+        .withRawDigests(rawDigests == null ? old.rawDigests() : rawDigests);
   }
 
   static final class Fractions implements ITypeConverter<Fraction> {

@@ -73,7 +73,9 @@ public final class Canonizer {
     Strings values = new Strings(cells.count(), cells.totalBytes());
     values.addAll(cells, 0, row);
     IntPredicate isNoUuid =
-        kind == ValueKind.UUID ? RawCells.noUuidsIn(cells, heldAsUuid, heldAsIs) : any -> false;
+        kind == ValueKind.UUID
+            ? RawCells.noUuidsIn(cells, rule.rawDigests(), heldAsUuid, heldAsIs)
+            : any -> false;
     while (row < cells.count()) {
       byte[] text = canonical(cells, row, isNoUuid);
       if (text == null && !isNull(cells.bytes(), cells.start(row), cells.length(row))) {

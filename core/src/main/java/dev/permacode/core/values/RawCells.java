@@ -1,5 +1,7 @@
 package dev.permacode.core.values;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.permacode.core.strings.Strings;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -9,9 +11,10 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
- * Tells raw UUIDs from text of 16 bytes, each by its own bytes and its column's type, so that no
- * value's code depends on the rows that come with it. In a column of bytes no UUID that has a
- * version is text, and only one random digest in 600 million is (journal/values.md).
+ * Tells raw UUIDs from text of 16 bytes, each by its own bytes, its column's type and the rule, so
+ * that no value's code depends on the rows that come with it. All that is readable is text, except
+ * a UUID with a version in a column of bytes. One random digest in 200,000 is readable, so a rule
+ * that expects digests takes only words for text, which one in 600 million is (journal/values.md).
  */
 final class RawCells {
   /** One more would make text of four times as many digests. */
@@ -34,11 +37,14 @@ final class RawCells {
    * would get a second code. A cell whose UUID is held is always that UUID.
    */
   static IntPredicate noUuidsIn(
-      Strings cells, UnaryOperator<Set<String>> heldAsUuid, UnaryOperator<Set<String>> heldAsIs) {
+      Strings cells,
+      boolean expectsDigests,
+      UnaryOperator<Set<String>> heldAsUuid,
+      UnaryOperator<Set<String>> heldAsIs) {
     BitSet texts = new BitSet();
     Set<String> doubted = new LinkedHashSet<>();
     for (int row = 0; row < cells.count(); row++) {
-      if (isText(cells, row)) {
+      if (isText(cells, row, expectsDigests)) {
         texts.set(row);
         doubted.add(Cells.of(cells, row));
       } else if (mayBeHeldAsJunk(cells, row)) {
@@ -62,16 +68,31 @@ final class RawCells {
         && (isReadable(bytes, start) || !Uuids.isRaw(bytes, start));
   }
 
-  private static boolean isText(Strings cells, int row) {
+  /** Whether a cell that is taken for text would be a UUID if the rule expected digests. */
+  static boolean mayBeDigest(String cell) {
+    byte[] bytes = Cells.bytes(cell);
+    return bytes.length == Uuids.BYTES && !isPlainlyText(bytes, 0);
+  }
+
+  private static boolean isText(Strings cells, int row, boolean expectsDigests) {
     byte[] bytes = cells.bytes();
     int start = cells.start(row);
     return cells.length(row) == Uuids.BYTES
-        && ((cells.isText(row) && isReadable(bytes, start))
-            || (!Uuids.hasVersion(bytes, start)
-                && !Uuids.isGuid(bytes, start)
-                && (isWords(bytes, start)
-                    || (isReadable(bytes, start)
-                        && MACRO.matcher(Cells.of(cells, row)).matches()))));
+        && (isPlainlyText(bytes, start)
+            || (!expectsDigests
+                && (cells.isText(row) || !hasVersion(bytes, start))
+                && isReadable(bytes, start)));
+  }
+
+  private static boolean hasVersion(byte[] bytes, int start) {
+    return Uuids.hasVersion(bytes, start) || Uuids.isGuid(bytes, start);
+  }
+
+  private static boolean isPlainlyText(byte[] bytes, int start) {
+    return !hasVersion(bytes, start)
+        && (isWords(bytes, start)
+            || (isReadable(bytes, start)
+                && MACRO.matcher(new String(bytes, start, Uuids.BYTES, ISO_8859_1)).matches()));
   }
 
   private static boolean isReadable(byte[] bytes, int start) {

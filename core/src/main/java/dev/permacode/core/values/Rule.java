@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * @param nulls texts that stand for a null, in any spelling that the kind reads
  * @param maxInvalid the share of a load's rows that may be neither null nor of the kind
  * @param maxNew the most strings that one load may add
+ * @param rawDigests whether its raw UUIDs may be digests, such as MD5's, which have no version and
+ *     now and then look like text
  * @param lockedStrays the strays as {@link LockedIds}, or none if format 4 found them
  */
 public record Rule(
@@ -30,6 +32,7 @@ public record Rule(
     @Tag(6) List<String> nulls,
     @Tag(7) Fraction maxInvalid,
     @Tag(8) long maxNew,
+    @Tag(value = Tag.SKIPPABLE + 1, since = 7) boolean rawDigests,
     @Tag(Tag.SKIPPABLE) List<String> lockedStrays)
     implements Serializable {
   public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -61,19 +64,23 @@ public record Rule(
       List<String> nulls,
       Fraction maxInvalid,
       long maxNew) {
-    this(id, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, List.of());
+    this(id, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, false, List.of());
   }
 
   public Rule withLockedStrays(List<String> value) {
-    return new Rule(id, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, value);
+    return new Rule(
+        id, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, rawDigests, value);
   }
 
   public Rule withId(long value) {
-    return new Rule(value, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, lockedStrays);
+    return new Rule(
+        value, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, rawDigests, lockedStrays);
   }
 
   public Rule withKind(ValueKind value) {
-    Rule given = new Rule(id, value, true, forms, strays, nulls, maxInvalid, maxNew, lockedStrays);
+    Rule given =
+        new Rule(
+            id, value, true, forms, strays, nulls, maxInvalid, maxNew, rawDigests, lockedStrays);
     return value == kind ? given : given.withForms(List.of(), new long[0]);
   }
 
@@ -87,11 +94,13 @@ public record Rule(
         nulls,
         maxInvalid,
         maxNew,
+        rawDigests,
         Arrays.equals(codes, strays) ? lockedStrays : List.of());
   }
 
   public Rule withNulls(List<String> value) {
-    return new Rule(id, kind, kindGiven, forms, strays, value, maxInvalid, maxNew, lockedStrays);
+    return new Rule(
+        id, kind, kindGiven, forms, strays, value, maxInvalid, maxNew, rawDigests, lockedStrays);
   }
 
   public Rule withMoreNulls(List<String> more) {
@@ -99,11 +108,18 @@ public record Rule(
   }
 
   public Rule withMaxInvalid(Fraction value) {
-    return new Rule(id, kind, kindGiven, forms, strays, nulls, value, maxNew, lockedStrays);
+    return new Rule(
+        id, kind, kindGiven, forms, strays, nulls, value, maxNew, rawDigests, lockedStrays);
   }
 
   public Rule withMaxNew(long value) {
-    return new Rule(id, kind, kindGiven, forms, strays, nulls, maxInvalid, value, lockedStrays);
+    return new Rule(
+        id, kind, kindGiven, forms, strays, nulls, maxInvalid, value, rawDigests, lockedStrays);
+  }
+
+  public Rule withRawDigests(boolean value) {
+    return new Rule(
+        id, kind, kindGiven, forms, strays, nulls, maxInvalid, maxNew, value, lockedStrays);
   }
 
   /** Whether they agree in all that a user sets. */
@@ -112,7 +128,8 @@ public record Rule(
         && kindGiven == other.kindGiven
         && nulls.equals(other.nulls)
         && maxInvalid.equals(other.maxInvalid)
-        && maxNew == other.maxNew;
+        && maxNew == other.maxNew
+        && rawDigests == other.rawDigests;
   }
 
   /** This rule with what one run adds: more nulls, and a kind if the dictionary holds bytes. */
@@ -144,6 +161,7 @@ public record Rule(
   /** Whether every cell is the same value under both. */
   public boolean readsLike(Rule other) {
     return kind == other.kind
+        && rawDigests == other.rawDigests
         && forms.equals(other.forms)
         && Arrays.equals(strays, other.strays)
         && Set.copyOf(nulls).equals(Set.copyOf(other.nulls));

@@ -163,7 +163,7 @@ public final class Ruling {
     String nulls = asNulls(tally.commonest().stream().map(Invalid::example));
     return say(
         "%s %s. Invalid values are in %,d of %,d rows, and '%s' allows %s. The commonest: %s."
-            + " %s.%s",
+            + " %s.%s%s",
         theValue(first),
         (tally.readAs().isEmpty() ? rule.kind() : tally.readAs().get(0)).whyNot(),
         tally.invalid(),
@@ -179,7 +179,16 @@ public final class Ruling {
                 + " these rows are junk, remove them, or load them along with more rows"
             : "To give such rows a null code, "
                 + run("--max-invalid " + Fraction.roundedUp(tally.invalid(), tally.rows())),
-        nulls.isEmpty() ? "" : " To take the usual markers for nulls, " + run(nulls) + ".");
+        nulls.isEmpty() ? "" : " To take the usual markers for nulls, " + run(nulls) + ".",
+        mayBeDigests(shown)
+            ? " If the ids are raw digests, such as MD5's, " + run("--raw-digests") + " instead."
+            : "");
+  }
+
+  private boolean mayBeDigests(List<Invalid> cells) {
+    return (rule.kind() == ValueKind.UUID || tally.readAs().contains(ValueKind.UUID))
+        && !rule.rawDigests()
+        && cells.stream().anyMatch(each -> RawCells.mayBeDigest(each.example().cell()));
   }
 
   private Optional<String> nullMarkers() {

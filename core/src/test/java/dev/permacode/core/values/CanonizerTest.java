@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CanonizerTest {
   private static final String UUID = "00f1e2d3-c4b5-4697-8879-6a5b4c3d2e20";
   private static final Rule UUIDS = Rule.DEFAULT.withKind(ValueKind.UUID);
+  private static final Rule DIGESTS = UUIDS.withRawDigests(true);
   private static final Rule INTEGERS = Rule.DEFAULT.withKind(ValueKind.INTEGER);
   private static final String INVALID = "invalid";
 
@@ -92,9 +93,9 @@ final class CanonizerTest {
     String withControl = RulingTest.raw("01f1e2d3-c4b5-0697-0879-6a5b4c3d2e20");
     String withNone = RulingTest.raw("f1f1e2d3-c4b5-f697-7879-6a5b4c3d2e20");
     assertThat(read(UUIDS, UUID, UUID, UUID, withControl, withNone)).doesNotContain(INVALID);
-    assertThat(read(UUIDS, withControl, withNone, "k]7~Q{x!0aZ@p#R;")).doesNotContain(INVALID);
+    assertThat(read(DIGESTS, withControl, withNone, "k]7~Q{x!0aZ@p#R;")).doesNotContain(INVALID);
     for (String words : List.of("unknown_user_id_", "NULL            ", "9f86d081884c7d65")) {
-      assertThat(read(UUIDS, withControl, withNone, words)).endsWith(INVALID);
+      assertThat(read(DIGESTS, withControl, withNone, words)).endsWith(INVALID);
     }
   }
 
@@ -112,10 +113,21 @@ final class CanonizerTest {
     byte[] digest = new byte[Uuids.BYTES];
     for (int n = 0; n < 30_000; n++) {
       random.nextBytes(digest);
-      assertThat(read(UUIDS, Cells.of(digest)).get(0)).isNotEqualTo(INVALID);
-      assertThat(read(UUIDS, UUID, Cells.of(digest)).get(1)).isNotEqualTo(INVALID);
+      assertThat(read(DIGESTS, Cells.of(digest)).get(0)).isNotEqualTo(INVALID);
+      assertThat(read(DIGESTS, UUID, Cells.of(digest)).get(1)).isNotEqualTo(INVALID);
     }
-    assertThat(read(UUIDS, "k]7~Q{x!0aZ@p#R;")).doesNotContain(INVALID);
+    assertThat(read(DIGESTS, "k]7~Q{x!0aZ@p#R;")).doesNotContain(INVALID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NotAvailable(12)", "k]7~Q{x!0aZ@p#R;", "k]7~Q{x!0\u00e9@p#R;"})
+  void readableBytesAreAnIdOnlyIfTheRuleExpectsDigests(String text) {
+    Strings cells = new Strings();
+    Cells.add(Cells.ofText(text), cells);
+    for (int inText = 0; inText < 2; inText++, cells.markAsText()) {
+      assertThat(new Canonizer(UUIDS).values(cells, row -> {}).nullCount()).isOne();
+      assertThat(new Canonizer(DIGESTS).values(cells, row -> {}).nullCount()).isZero();
+    }
   }
 
   @Test
@@ -161,6 +173,7 @@ final class CanonizerTest {
     assertThat(junk).hasSize(Uuids.BYTES);
     assertThat(read(UUIDS, junk)).containsExactly(INVALID);
     assertThat(read(UUIDS, digest, junk)).endsWith(INVALID);
+    assertThat(read(DIGESTS, digest, junk)).endsWith(INVALID);
   }
 
   @Test

@@ -16,7 +16,8 @@ public record StoredRule(
     @Tag(6) List<String> nulls,
     @Tag(7) long maxInvalidBillionths,
     @Tag(8) long maxNew,
-    @Tag(value = 9, since = 5) List<String> lockedStrays) {
+    @Tag(value = 9, since = 5) List<String> lockedStrays,
+    @Tag(value = 10, since = 7) boolean rawDigests) {
 
   public record StoredForm(
       @Tag(1) String before,
@@ -37,7 +38,8 @@ public record StoredRule(
         rule.nulls(),
         rule.maxInvalid().billionths(),
         rule.maxNew(),
-        rule.lockedStrays());
+        rule.lockedStrays(),
+        rule.rawDigests());
   }
 
   public Rule toRule() {
@@ -52,6 +54,7 @@ public record StoredRule(
         nulls,
         new Fraction(maxInvalidBillionths),
         maxNew,
+        rawDigests,
         lockedStrays);
   }
 }

@@ -400,11 +400,12 @@ class RuleTest {
     Assigner users =
         create(Rule.DEFAULT.withKind(ValueKind.UUID))
             .newAssigner(Reading.DEFAULT, Assigner.OnInvalid.NULL);
-    Strings text = of("NotAvailable(12)");
+    // Both have a UUID's version by chance, so only their type tells.
+    Strings text = of("client \u00e9tranger");
     assertThat(users.getOrAssign(text).invalid()).isEqualTo(1);
     Strings bytes = new Strings();
     bytes.add(text.bytes(), 0, text.length(0));
-    bytes.addAll(of("NotAvailable(34)"), 0, 1);
+    bytes.addAll(of("client \u00e9loigner"), 0, 1);
     assertThat(users.getOrAssign(bytes).codes().array()).containsExactly(1, Codes.NONE);
   }
 

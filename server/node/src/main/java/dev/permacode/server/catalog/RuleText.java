@@ -24,6 +24,9 @@ final class RuleText {
     if (rule.maxNew() != Rule.NO_LIMIT) {
       options.add("--max-new " + rule.maxNew());
     }
+    if (rule.rawDigests()) {
+      options.add("--raw-digests");
+    }
     List<String> nulls = rule.nulls().stream().sorted().map(RuleText::asNull).toList();
     String all = String.join(" ", nulls);
     if (all.length() > MAX_CHARS_OF_NULLS) {

@@ -297,6 +297,26 @@ final class CountsTest extends Workbench {
   }
 
   @Test
+  void aMarkedCopyKeepsItsGrouping(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+    String shops = dictionary;
+    create(cluster, new Model());
+    write("t.csv", "user,shop\nann,paris\n");
+    run("load", "t.csv", "--column=user", "--also=" + shops + "=shop", "--out=coded").succeeded();
+    for (String by : List.of("shop_code", "user_code")) {
+      cli.run("bitmap", "coded", "--column=user_code", "--by=" + by, "--out=plain/" + by)
+          .succeeded();
+    }
+    run("mark", "plain", "--assume-same", "--out=both").failed(1, "Mark each grouping by itself");
+    for (String by : List.of("shop_code", "user_code")) {
+      run("mark", "plain/" + by, "--assume-same", "--out=marked/" + by).succeeded();
+    }
+    cli.run("count", "marked", "--by-name").failed(1, "grouped by", "shop_code");
+    cli.run("count", "marked", "--by-name", "--assume-same").failed(1, "different dictionaries");
+    assertThat(countByName("marked/shop_code", "plain/shop_code")).isEqualTo(Map.of("1", 1L));
+  }
+
+  @Test
   void twoSpellingsOfAGroupAreOneOrTwoOnlyOnTheUsersWord() throws Exception {
     String id = "0000000a-aaaa-4bbb-8ccc-dddddddddddd";
     for (List<String> each :

@@ -124,6 +124,11 @@ public record Job(
         command, dictionary, dictionaryIdentity, other, part, parts, column, by, options);
   }
 
+  public Job withBy(Optional<List<GroupColumn>> other) {
+    return new Job(
+        command, dictionary, dictionaryIdentity, id, part, parts, column, other, options);
+  }
+
   public Job withOptions(Optional<String> other) {
     return new Job(command, dictionary, dictionaryIdentity, id, part, parts, column, by, other);
   }

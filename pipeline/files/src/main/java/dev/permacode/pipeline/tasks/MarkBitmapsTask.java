@@ -13,6 +13,7 @@ import dev.permacode.formats.parquet.BitmapTableWriter;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Decoding;
 import dev.permacode.pipeline.counts.BitmapTables;
+import dev.permacode.pipeline.counts.Groupings;
 import dev.permacode.pipeline.dataset.InputFile;
 import dev.permacode.pipeline.dataset.Inputs;
 import dev.permacode.pipeline.dataset.Job;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -61,10 +63,11 @@ public record MarkBitmapsTask(Selection selection, Target target, Outlet outlet)
                     file ->
                         new OutputPlan.File(file.name(), List.of(file), OutputPlan.NewColumns.NONE))
                 .toList();
+    Job job =
+        Job.read("mark", dictionary, "bitmaps")
+            .withBy(areTables ? Optional.empty() : Groupings.ofCopies(bitmaps));
     LongAdder codes = new LongAdder();
-    try (Output out =
-        outlet.open(
-            new OutputPlan(Job.read("mark", dictionary, "bitmaps"), files), means.cores())) {
+    try (Output out = outlet.open(new OutputPlan(job, files), means.cores())) {
       means.progress().show("Marking");
       out.write(
           snapshot.mark(),

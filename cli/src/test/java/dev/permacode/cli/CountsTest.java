@@ -307,13 +307,13 @@ final class CountsTest extends Workbench {
       cli.run("bitmap", "coded", "--column=user_code", "--by=" + by, "--out=plain/" + by)
           .succeeded();
     }
-    run("mark", "plain", "--assume-same", "--out=both").failed(1, "Mark each grouping by itself");
     for (String by : List.of("shop_code", "user_code")) {
       run("mark", "plain/" + by, "--assume-same", "--out=marked/" + by).succeeded();
     }
     cli.run("count", "marked", "--by-name").failed(1, "grouped by", "shop_code");
     cli.run("count", "marked", "--by-name", "--assume-same").failed(1, "different dictionaries");
     assertThat(countByName("marked/shop_code", "plain/shop_code")).isEqualTo(Map.of("1", 1L));
+    run("mark", "plain", "--assume-same", "--out=both").failed(1, "Mark each grouping by itself");
   }
 
   @Test

@@ -114,7 +114,11 @@ final class CodingView extends FileForFileView {
         : Job.digest(
             versions.stream()
                 .map(Snapshot::rule)
-                .map(rule -> rule.kind() + Job.digest(rule.nulls().stream().sorted().toList()))
+                .map(
+                    rule ->
+                        rule.kind()
+                            + Job.digest(rule.nulls().stream().sorted().toList())
+                            + (rule.rawDigests() ? " digests" : ""))
                 .toList());
   }
 

@@ -17,7 +17,7 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
-    <!-- Some cases use these two jars, so they are built first. -->
+    <!-- Some cases use these three jars. -->
     <dependency>
       <groupId>dev.permacode</groupId>
       <artifactId>permacode-client-shaded</artifactId>
@@ -29,6 +29,18 @@
       <artifactId>permacode-spark</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-spark-runtime-4.1_2.13</artifactId>
+      <version>1.11.0</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 

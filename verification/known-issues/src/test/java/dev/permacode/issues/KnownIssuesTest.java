@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.Jdk;
 import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.Minio;
 import dev.permacode.testkit.Ports;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +68,7 @@ final class KnownIssuesTest {
   @MethodSource("names")
   void isStillThere(String name) throws Exception {
     Cli.Result result = tryToShow(CASES.resolve(name + ".sh"));
+    System.out.println(name + ": " + result.out());
     assertThat(result.status()).as("its steps could be taken: %s", result).isIn(RIGHT, FAULT);
     KnownIssue.expectFailure(
         name,
@@ -97,6 +101,14 @@ final class KnownIssuesTest {
     }
   }
 
+  private static String icebergJar() {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getProperty("java.class.path"))
+        .filter(entry -> entry.contains("iceberg-spark-runtime"))
+        .findAny()
+        .orElseThrow();
+  }
+
   private static Cli.Result run(Path script) throws Exception {
     assumeTrue(
         System.getProperty("user.name").equals("root")
@@ -112,6 +124,8 @@ final class KnownIssuesTest {
           .with("AWS_EC2_METADATA_DISABLED", true)
           .with("CLIENT_JAR", Cli.CHECKOUT.resolve(System.getProperty("client.jar")))
           .with("SPARK_JAR", Cli.CHECKOUT.resolve(System.getProperty("spark.jar")))
+          .with("ICEBERG_JAR", icebergJar())
+          .with("JAVA_17", Jdk.home(17))
           .run(script);
     }
   }

@@ -10,6 +10,8 @@
 
 **Fix:** A decode's plan has the dictionary's last erasure, which the leader already tells. So a new query passes over an older cache, also where it names its version. A standby can't tell its last erasure, so there each query has a random number, and no cache is used.
 
-**Test:** `CacheChecks`. Both of its tests failed on 0.7.0's jar.
+**Test:** `CacheChecks`. Its tests of a standby and of a named version failed on 0.7.0's jar.
 
 **Cost:** One request for each query that decodes, which waits up to 5 s if there is no leader. The cache still holds its bytes, and a frame that was made before the erasure still reads them: that is the user's own copy.
+
+**A second tester (a model)** found that a snapshot asked only once, so its later frames still read the cache. Each frame now asks. They also found that `UNCACHE TABLE` after an erasure drops nothing, since Spark looks for the cache by the new plan. That was already so for the latest version. It is not mended: the manual now advises `CLEAR CACHE`, which a test follows.

@@ -8,3 +8,5 @@
 - **Cost:** Such queries now read their files' footers when they are planned.
 
 Putting the tables in their places early would have been shorter. But later rules could then change the copies in different ways, and they would draw different rows.
+
+A second tester (a model) found that the default of `lag` and `lead` was not followed. It now is.

@@ -4,11 +4,13 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import java.io.Serializable;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
 import org.apache.flink.streaming.api.checkpoint.CheckpointedFunction;
@@ -52,12 +54,20 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
   private final FlinkDictionary dictionary;
   private final IdOf<I> id;
   private final WithCode<I, O> output;
+  private final TypeInformation<O> outputType;
   private Mark expected;
+  private transient @Nullable TypeSerializer<O> copier;
   private transient @Nullable StreamingRuntimeContext subtask;
   private transient @Nullable JobMark jobMark;
   private transient @Nullable SubtaskCodes codes;
 
-  private AssignCodes(FlinkDictionary dictionary, IdOf<I> id, WithCode<I, O> output, Mark first) {
+  private AssignCodes(
+      FlinkDictionary dictionary,
+      IdOf<I> id,
+      WithCode<I, O> output,
+      TypeInformation<O> outputType,
+      Mark first) {
+    this.outputType = outputType;
     this.dictionary = dictionary;
     this.id = id;
     this.output = output;
@@ -77,7 +87,7 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
     }
     return AsyncDataStream.orderedWait(
             records,
-            new AssignCodes<>(dictionary, id, output, first),
+            new AssignCodes<>(dictionary, id, output, outputType, first),
             TIMEOUT_MINUTES,
             TimeUnit.MINUTES,
             MOST_WAITING_RECORDS)
@@ -106,6 +116,7 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
 
   @Override
   public void open(OpenContext context) {
+    copier = getRuntimeContext().createSerializer(outputType);
     codes =
         new SubtaskCodes(
             dictionary,
@@ -119,13 +130,17 @@ public final class AssignCodes<I, O> extends RichAsyncFunction<I, O>
         Objects.requireNonNull(codes)
             .codeOf(id.of(record))
             // Flink calls a supplier on the task's thread.
-            .thenAccept(
-                code -> result.complete(() -> Collections.singletonList(output.of(record, code))))
+            .thenAccept(code -> result.complete(() -> outputOf(record, code)))
             .exceptionally(
                 failure -> {
                   result.completeExceptionally(failure);
                   return null;
                 });
+  }
+
+  /** It waits for the records before it, and meanwhile the function may reuse its object. */
+  private List<O> outputOf(I record, @Nullable Long code) {
+    return Collections.singletonList(Objects.requireNonNull(copier).copy(output.of(record, code)));
   }
 
   @Override

@@ -3,14 +3,18 @@ package dev.permacode.flink;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
+import dev.permacode.client.read.Positions;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.Lineage;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.table.annotation.DataTypeHint;
 import org.apache.flink.table.annotation.FunctionHint;
@@ -116,16 +120,33 @@ public final class AssignFunction extends AsyncTableFunction<Row> {
     refuseUnlessResumed(dictionary);
     Snapshot latest = dictionary.latest();
     latest.checkMark(given, "the query's mark");
-    OptionalLong kept = latest.highestCodeKeptSince(given.version());
+    OptionalLong kept = highestCodeKeptSince(given, dictionary, latest.positions());
     if (kept.isPresent()) {
       throw PermacodeException.invalid(
-          ("'%s' has been resumed after a restore or a loss since the query's mark, so any codes"
+          ("'%s' has retired codes, after a restore or a loss, since the query's mark, so any codes"
                   + " above %d that this job gave before then are from another history. Take the"
                   + " rows that have those out of its output, and encode them again. Then, or if it"
                   + " has none, give the mark %s in the query.")
               .formatted(dictionary.name(), kept.getAsLong(), latest.mark()));
     }
     return latest.mark();
+  }
+
+  /**
+   * The last code before the first that has been retired since the mark, by a resume or by an
+   * import into a restore. Any other import's gaps were never given out.
+   */
+  private static OptionalLong highestCodeKeptSince(
+      Mark mark, Dictionary dictionary, Positions codes) {
+    boolean isRestored = dictionary.id() != HexFormat.fromHexDigitsToLong(dictionary.identity());
+    return LongStream.concat(
+            codes.resumptions().stream()
+                .filter(it -> it.version() > mark.version() && it.retired() > 0)
+                .mapToLong(Lineage.Resumption::sizeBefore),
+            codes.imports().stream()
+                .filter(it -> it.version() > mark.version() && it.retired() > 0 && isRestored)
+                .mapToLong(Lineage.Import::sizeBefore))
+        .min();
   }
 
   /** A call would wait for the resume, and be answered after it with no further check. */

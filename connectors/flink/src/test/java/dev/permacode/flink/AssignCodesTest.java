@@ -16,10 +16,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.java.tuple.Tuple1;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.execution.ExecutionState;
@@ -83,6 +85,24 @@ final class AssignCodesTest {
             .executeAndCollect(100);
 
     assertThat(onThatThread).hasSize(100).containsOnly(true);
+  }
+
+  @Test
+  void itMayReuseItsRecord() throws Exception {
+    Tuple1<Long> reused = new Tuple1<>(0L);
+    List<Tuple1<Long>> rows =
+        AssignCodes.to(
+                numbers(),
+                create("reusing"),
+                row -> row % 10 == 9 ? null : "u" + row,
+                (row, code) -> {
+                  reused.f0 = row;
+                  return reused;
+                },
+                Types.<Tuple1<Long>>TUPLE(Types.LONG))
+            .executeAndCollect(100);
+
+    assertThat(rows).map(row -> row.f0).isEqualTo(LongStream.range(0, 100).boxed().toList());
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -228,6 +229,29 @@ final class AssignFunctionTest {
     }
     assertThat(client.dictionary("sql-restored").latest().count()).isOne();
     assertThat(run(byMark.replace(mark, resumed.mark().toString()))).containsExactly(Row.of(3L));
+  }
+
+  @Test
+  void aRestoreStopsItOnlyIfCodesAreRetiredAsByAnImport(TestCluster cluster, @TempDir Path folder)
+      throws Exception {
+    Dictionary users = create("sql-imported", ValueKind.BYTES);
+    users.load(Strings.of(List.of("ann")));
+    String sql = assigning(users, "'bob'");
+    Cli cli = cluster.cli(folder);
+    cli.run("backup", "sql-imported", "--to", "backup").succeeded();
+    cli.run("drop", "sql-imported", "--confirm", "sql-imported").succeeded();
+    cli.run("restore", "sql-imported", "--from", "backup").succeeded();
+    cli.run("resume", "sql-imported").succeeded();
+    assertThat(run(sql)).containsExactly(Row.of(2L));
+
+    cli.run("drop", "sql-imported", "--confirm", "sql-imported").succeeded();
+    cli.run("restore", "sql-imported", "--from", "backup").succeeded();
+    Files.writeString(folder.resolve("pairs.csv"), "value,code\ncy,3\n");
+    cli.run("import", "sql-imported", "pairs.csv", "--allow-gaps").succeeded();
+    cli.run("resume", "sql-imported", "--after", 3).succeeded();
+    cli.run("resume", "sql-imported").succeeded();
+
+    assertThatThrownBy(() -> run(sql)).hasStackTraceContaining("codes above 1");
   }
 
   @Test

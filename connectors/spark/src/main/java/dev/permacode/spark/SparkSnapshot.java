@@ -82,7 +82,7 @@ public final class SparkSnapshot {
     Source codes = codes(frame, column, "_value");
     Decoding decoding =
         new Decoding(
-            target, snapshot.mark(), erasures(), column, assumeSame, isBinary, Beside.NOTHING);
+            target, snapshot.mark(), lastErasure(), column, assumeSame, isBinary, Beside.NOTHING);
     Provenance from = codes.provenance();
     // A vouch is a lookup too, so it is the way past values that disagree.
     boolean isOfLookups = from.scans().isEmpty() && from.breaks().isEmpty();
@@ -95,16 +95,20 @@ public final class SparkSnapshot {
 
   /**
    * An erasure changes what every version decodes to. A standby can't tell its last one, and nor
-   * can a cluster with no leader, so there this is a number that no other snapshot has.
+   * can a cluster with no leader, so there this is a number that no other call gives.
    */
-  private synchronized long erasures() {
+  private long lastErasure() {
+    long unknown = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
+    return CompletableFuture.supplyAsync(target.dictionary()::lastErasure)
+        .orTimeout(SECONDS_FOR_THE_LEADER, TimeUnit.SECONDS)
+        .exceptionally(failure -> unknown)
+        .join();
+  }
+
+  /** In SQL a snapshot serves one query, whose like calls must be equal. */
+  private synchronized long erasuresOfQuery() {
     if (erasures == null) {
-      long unknown = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
-      erasures =
-          CompletableFuture.supplyAsync(target.dictionary()::lastErasure)
-              .orTimeout(SECONDS_FOR_THE_LEADER, TimeUnit.SECONDS)
-              .exceptionally(failure -> unknown)
-              .join();
+      erasures = lastErasure();
     }
     return erasures;
   }
@@ -144,7 +148,7 @@ public final class SparkSnapshot {
         new Decoding(
             target,
             snapshot.mark(),
-            erasures(),
+            erasuresOfQuery(),
             nameOf(codes),
             assumeSame,
             isBinary,

@@ -109,6 +109,7 @@ class AssignChecks extends Checks {
             "SELECT day, id, day",
             "SELECT day, id, if(day = 1, code, null)",
             "SET code = 1",
+            "SELECT day, id, int(boolean(code))",
             "DROP code |> EXTEND 1 AS one")) {
       assertThatThrownBy(() -> run(pipe + step), step).hasStackTraceContaining("whole column");
     }

@@ -37,9 +37,25 @@ class CacheChecks extends Checks {
     assertThat(names().head().getString(0)).isEqualTo("ann");
     assertThat(names().queryExecution().optimizedPlan().toString()).contains("InMemoryRelation");
 
+    Dataset<Row> earlier = names();
+
     plain.latest().erase(new Codes(new long[] {1})).awaitHidden();
 
     assertThat(names().head().getString(0)).isNull();
+    spark.sql("CLEAR CACHE");
+    assertThat(earlier.head().getString(0)).isNull();
+  }
+
+  @Test
+  void ofAnEarlierFrameOfTheSameSnapshot() {
+    plain.load(Strings.of(List.of("ann")));
+    SparkSnapshot snapshot = users().latest();
+    Dataset<Row> codes = snapshot.vouch(spark.range(1, 2).toDF(), "id");
+    assertThat(snapshot.decode(codes, "id").cache().head().getString(1)).isEqualTo("ann");
+
+    plain.latest().erase(new Codes(new long[] {1})).awaitHidden();
+
+    assertThat(snapshot.decode(codes, "id").head().getString(1)).isNull();
   }
 
   @Test

@@ -186,7 +186,12 @@ class MergeChecks extends Checks {
     };
 
     spark.sql("CREATE TEMP VIEW ids AS TABLE users UNION ALL TABLE devices");
-    assertAll(refused("different dictionaries", queries));
+    assertAll(
+        refused("different dictionaries", queries),
+        refused(
+            "different dictionaries",
+            count
+                + "(SELECT lag(u.id_code, 1, d.id_code) OVER (ORDER BY u.id) AS id_code FROM users u, devices d)"));
 
     spark.sql("CREATE OR REPLACE TEMP VIEW ids AS TABLE users");
     for (String query : queries) {

@@ -121,7 +121,7 @@ public final class Aggregates {
             StandardErrorCode.INVALID_FUNCTION_ARGUMENT,
             "permacode_intersect_agg was given both bitmaps and nulls, and in Trino a null may be the bitmap of no rows."
                 + " To take a null for the empty set, give it permacode_or(bitmap, NULL)."
-                + " To leave such rows out, add FILTER (WHERE bitmap IS NOT NULL).");
+                + " To leave such rows out, add WHERE bitmap IS NOT NULL, or outside a window FILTER (WHERE bitmap IS NOT NULL).");
       }
     }
 

@@ -121,7 +121,11 @@ final class PluginTest {
         .hasMessageContaining("FILTER (WHERE bitmap IS NOT NULL)");
     assertThatThrownBy(
             () -> count.apply("SELECT permacode_intersect_agg(users) OVER (), sites FROM days"))
-        .hasMessageContaining("both bitmaps and nulls");
+        .hasMessageContaining("add WHERE bitmap IS NOT NULL");
+    assertThat(
+            count.apply(
+                "SELECT permacode_count(permacode_intersect_agg(users) OVER ()), sites FROM days WHERE users IS NOT NULL"))
+        .isEqualTo(1000L);
     assertThat(count.apply(ofBoth.formatted("(permacode_or(users, NULL))"))).isEqualTo(0L);
     assertThat(count.apply(ofBoth.formatted("(users) FILTER (WHERE users IS NOT NULL)")))
         .isEqualTo(1000L);

@@ -25,6 +25,11 @@ public final class Positions {
     return version.resumptions();
   }
 
+  /** The ranges of codes that came with their values. Their gaps are retired too. */
+  public List<Lineage.Import> imports() {
+    return version.imports();
+  }
+
   /** Those of the codes that have strings, rising. */
   public long[] inUse(long[] codes) {
     return lookups.inUse(version, codes);

@@ -29,6 +29,8 @@ import org.apache.spark.sql.catalyst.plans.logical.ResolvedHint;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.NumericType;
+import org.apache.spark.sql.types.StringType;
 
 /**
  * A write whose query has {@link Assignment}s. They are whole columns of one projection, all of
@@ -140,7 +142,9 @@ public final class AssigningWrite {
   private static Expression unwrapped(Expression cells) {
     String name =
         cells instanceof StaticInvoke call ? call.functionName() : cells.getClass().getSimpleName();
-    return WRAPPERS.matcher(name).matches()
+    boolean canHoldCodes =
+        cells.dataType() instanceof NumericType || cells.dataType() instanceof StringType;
+    return canHoldCodes && WRAPPERS.matcher(name).matches()
         ? unwrapped(Catalyst.<Expression>list(cells, "children").get(0))
         : cells;
   }

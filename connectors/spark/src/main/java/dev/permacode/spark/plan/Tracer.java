@@ -20,6 +20,7 @@ import org.apache.spark.sql.catalyst.expressions.ConditionalExpression;
 import org.apache.spark.sql.catalyst.expressions.ExplodeBase;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.FrameLessOffsetWindowFunction;
 import org.apache.spark.sql.catalyst.expressions.GetArrayStructFields;
 import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.Inline;
@@ -340,6 +341,9 @@ final class Tracer {
       super.expression(plan, cells, listings);
       // The break stays, so these can name a dictionary, and never verify a code.
       codesBehind(plan, cells).ifPresent(source -> expression(plan, source, listings));
+      if (cells instanceof FrameLessOffsetWindowFunction lagOrLead) {
+        expression(plan, Catalyst.get(lagOrLead, "default"), listings);
+      }
     }
 
     /**

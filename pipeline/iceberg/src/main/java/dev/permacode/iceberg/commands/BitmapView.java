@@ -4,6 +4,7 @@ import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
 
 import dev.permacode.client.Mark;
 import dev.permacode.client.tables.TableMark;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.TableFields;
@@ -159,6 +160,11 @@ public final class BitmapView implements View<BitmapView.Commit> {
     this.results = results;
     this.source = source;
     TargetShape.checkSupported(source.name(), source.metadata());
+    // A follower waits, since both commands are often started together.
+    if (new MirroredTable(source).isUnpublished()) {
+      throw PermacodeException.unavailable(
+          "%s has no rows yet, since no run that writes it has ended.".formatted(source.name()));
+    }
     codes = codesOf(source, request.column);
     period =
         request.by.stream()

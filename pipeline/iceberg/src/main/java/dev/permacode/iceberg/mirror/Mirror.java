@@ -178,7 +178,7 @@ public final class Mirror<U extends View.Unit> {
             work.plan.stale().size(),
             0,
             work.plan.kept(),
-            work.plan.warnings()));
+            work.plan.warningsOfThisRun()));
   }
 
   Outcome step() {
@@ -290,7 +290,7 @@ public final class Mirror<U extends View.Unit> {
     Work<U> work = workFor(Optional.of(target), view);
     Plan<U> plan = work.plan;
     partitionsKept = plan.kept();
-    warnings = plan.warnings();
+    warnings = plan.warningsOfThisRun();
     TableMetadata shaped = view.shape().applyTo(table.metadata(), plan.missing());
     List<U> units = view.stepOf(work.made.nextUnits(options.stepBytes));
     boolean isLast = units.size() == work.made.toMake().size();

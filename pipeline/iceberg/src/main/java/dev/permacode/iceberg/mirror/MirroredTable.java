@@ -89,7 +89,7 @@ public record MirroredTable(PinnedTable table) {
   }
 
   /** Whether Permacode created it, and no reader has ever seen a row in it. */
-  boolean isUnpublished() {
+  public boolean isUnpublished() {
     return !recipe().isEmpty() && mark().isEmpty() && table.head(MAIN_BRANCH) == null;
   }
 

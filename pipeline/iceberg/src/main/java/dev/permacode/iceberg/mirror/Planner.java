@@ -132,7 +132,8 @@ final class Planner<U extends View.Unit> {
               added.forEach(this::want);
               return view.isExactCopy() || after.isPresent()
                   ? Optional.of(
-                      new Plan<>(added, List.of(), List.of(), false, after, 0, main.warnings()))
+                      new Plan<>(
+                          added, List.of(), List.of(), false, after, 0, main.warnings(), List.of()))
                   : Optional.empty();
             });
   }
@@ -153,7 +154,7 @@ final class Planner<U extends View.Unit> {
     keys.clear();
     wanted.clear();
     units.forEach(this::want);
-    boolean isPlain = view.isExactCopy() && !keepsHistory();
+    boolean isPlain = view.isExactCopy() && !keepsHistory() && options.restate().isEmpty();
     List<Slice<U>> slices =
         Slice.of(isPlain ? 0 : view.timeField(), units, files, removedByOthers(files));
     checkDivided(slices);
@@ -174,7 +175,11 @@ final class Planner<U extends View.Unit> {
                     .leaving(view.bound().least())
                     .after(reachedBefore, keptBefore, slices, this::earliestRow)),
         kept,
-        warnings());
+        warnings(),
+        options.restate().stream()
+            .filter(named -> slices.stream().noneMatch(slice -> slice.isAmong(Set.of(named))))
+            .sorted()
+            .toList());
   }
 
   private long earliestRow(Slice<U> slice) {

@@ -128,6 +128,8 @@ final class TableHistoryTest extends TableWorkbench {
     assertThat(count()).isEqualTo("3");
     load("--since", advised(load(since).failed(1, "ts_day=" + day(5)), "--since")).succeeded();
     assertThat(lake.rows("coded", "uid")).containsExactlyInAnyOrder("early", "late", "recent");
+    assertThat(load("--since", "20d", "--restate", "day=" + day(5)).succeeded().err())
+        .contains("was not restated");
     load("--since", "20d", "--restate", "ts_day=" + day(5)).succeeded();
     assertThat(lake.rows("coded", "uid")).containsExactlyInAnyOrder("late", "recent");
   }
@@ -288,6 +290,8 @@ final class TableHistoryTest extends TableWorkbench {
     Table events = lake.create("events", schema, PartitionSpec.unpartitioned());
     TestLake.append(events, schema, List.of(TestLake.row(schema, 7.0)));
     load().failed(1, "--as integer");
+    cli.run("bitmap", name("coded"), "--since", "all", "--out", name("users"))
+        .failed(1, "has no rows yet");
     load("--as", "integer").succeeded();
     assertThat(lake.rows("coded", "uid_code")).containsExactly("1");
     load().failed(1, "Its recipe is");

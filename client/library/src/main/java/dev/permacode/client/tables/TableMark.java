@@ -85,6 +85,12 @@ public record TableMark(List<Mark> marks) {
         .substring(0, Stamp.HISTORY_DIGITS);
   }
 
+  /** Whether a version leads to both of these marks of one dictionary. */
+  public static boolean share(long version, Mark one, Mark other) {
+    return version <= Math.min(one.version(), other.version())
+        && eraAt(one, version).equals(eraAt(other, version));
+  }
+
   private static String eraAt(Mark mark, long version) {
     return ERA.matcher(mark.eras())
         .results()

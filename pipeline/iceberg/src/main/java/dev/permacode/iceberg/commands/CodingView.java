@@ -92,7 +92,10 @@ final class CodingView extends FileForFileView {
 
   private static Stream<RetiredCodes.Range> retiredIn(Snapshot version) {
     return version.positions().resumptions().stream()
-        .map(it -> new RetiredCodes.Range(version.mark().dictionary(), it.sizeBefore(), it.size()));
+        .filter(it -> it.retired() > 0)
+        .map(
+            it ->
+                new RetiredCodes.Range(version.mark().dictionary(), it.sizeBefore(), it.version()));
   }
 
   private boolean decodes() {

@@ -165,7 +165,7 @@ public record MirroredTable(PinnedTable table) {
 
   /** Tells which files of {@code main} are not known to have only codes of this history. */
   Predicate<DataFile> mayHaveCodesLostTo(TableMark now) {
-    boolean othersMay = markOfUnstamped().map(now::hasLost).orElse(false);
+    boolean othersMay = marksOfUnstamped().stream().anyMatch(now::hasLost);
     Map<Stamp, Boolean> lost = new HashMap<>();
     return file ->
         UnitFile.at(file.location())
@@ -177,24 +177,27 @@ public record MirroredTable(PinnedTable table) {
    * A file that another program has compacted has no stamp, and its rows are those of our last
    * snapshot. If that has expired, it could have been any that the table has ever had.
    */
-  private Optional<TableMark> markOfUnstamped() {
-    return lastOwnSnapshot()
-        .map(own -> TableMark.parse(Objects.requireNonNull(own.summary().get(MARK))))
-        .or(() -> property(LOST_MARK))
-        .or(this::mark);
+  private List<TableMark> marksOfUnstamped() {
+    return lastPublished()
+        .map(own -> List.of(TableMark.parse(Objects.requireNonNull(own.summary().get(MARK)))))
+        .orElseGet(() -> lastingMarks().toList());
+  }
+
+  private Stream<TableMark> lastingMarks() {
+    return Stream.concat(mark().stream(), property(LOST_MARK).stream());
   }
 
   /** Whether each code that a file of a lost history can have is known to be in use again. */
   boolean hasCodesBack(DataFile file, View<?> view) {
-    Optional<Stamp> stamp = UnitFile.at(file.location()).map(UnitFile::stamp);
-    Stream<TableMark> covering =
-        stamp.isEmpty()
-            ? markOfUnstamped().stream()
-            : Stream.of(markOfUnstamped(), mark(), property(LOST_MARK))
-                .flatMap(Optional::stream)
-                .filter(lost -> !lost.hasLost(stamp.get()));
-    return covering.anyMatch(
-        lost -> view.retiredCodes().filter(it -> it.spareAllOf(lost, view.mark())).isPresent());
+    Predicate<TableMark> isBack =
+        lost -> view.retiredCodes().filter(it -> it.spareAllOf(lost, view.mark())).isPresent();
+    return UnitFile.at(file.location())
+        .map(
+            ours ->
+                Stream.concat(marksOfUnstamped().stream(), lastingMarks())
+                    .filter(lost -> !lost.hasLost(ours.stamp()))
+                    .anyMatch(isBack))
+        .orElseGet(() -> marksOfUnstamped().stream().allMatch(isBack));
   }
 
   /** Empty for a table that release 0.7.0 last published. */

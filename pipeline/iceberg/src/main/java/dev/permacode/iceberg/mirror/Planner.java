@@ -159,8 +159,8 @@ final class Planner<U extends View.Unit> {
         Slice.of(isPlain ? 0 : view.timeField(), units, files, removedByOthers(files));
     checkDivided(slices);
     long front = keepsHistory() ? before.frontIn(slices, this::earliestRow) : NEVER;
-    for (Slice<U> slice : slices) {
-      plan(slice, front);
+    for (int i = 0; i < slices.size(); i++) {
+      plan(slices.get(i), slices.get(Math.max(0, i - 1)), front);
     }
     refuseTroubles();
     return new Plan<>(
@@ -208,7 +208,7 @@ final class Planner<U extends View.Unit> {
     }
   }
 
-  private void plan(Slice<U> slice, long front) {
+  private void plan(Slice<U> slice, Slice<U> previous, long front) {
     boolean isWithin = view.bound().holds(slice.span());
     List<FileScanTask> orphans = new ArrayList<>();
     Set<String> keysThere = new HashSet<>();
@@ -226,7 +226,12 @@ final class Planner<U extends View.Unit> {
         slice.span().equals(Span.NO_TIME)
             ? front != NEVER && !hasRows(slice)
             : slice.span().start() < front;
-    boolean isOnlyRecord = isReached || ((view.isUnion() || !isWithin) && !hasRows(slice));
+    boolean wasLeft = slice.span().end() <= before.leftBefore();
+    // Where the user expects retention, it may have passed over an older partition.
+    boolean isOnlyRecord =
+        isReached
+            || ((view.isUnion() || !isWithin) && !hasRows(slice))
+            || (wasLeft && (!hasRows(slice) || !hasRows(previous)));
     List<FileScanTask> lost =
         orphans.stream().filter(it -> mayHaveLostCodes.test(it.file())).toList();
     if (!isOnlyRecord && (isWithin || !lost.isEmpty())) {
@@ -237,8 +242,7 @@ final class Planner<U extends View.Unit> {
       note(Trouble.CHANGED_BY_OTHERS, slice);
     }
     if (isWithin) {
-      boolean wasLeft = slice.span().end() <= before.leftBefore() && !view.isExactCopy();
-      note(wasLeft ? Trouble.NOT_MATCHED : Trouble.MAY_BE_RETENTION, slice);
+      note(wasLeft && !view.isExactCopy() ? Trouble.NOT_MATCHED : Trouble.MAY_BE_RETENTION, slice);
     }
     checkKept(slice, lost);
     kept++;

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
  * bitmap} has no cluster to ask.
  */
 public record RetiredCodes(List<Range> ranges) {
-  /** The codes above {@code sizeBefore}, up to {@code size}. */
-  public record Range(String dictionary, long sizeBefore, long size) {}
+  /** Some codes from just above {@code sizeBefore} on, which that version retired. */
+  public record Range(String dictionary, long sizeBefore, long version) {}
 
   private static final String NONE = "none";
 
@@ -26,22 +26,18 @@ public record RetiredCodes(List<Range> ranges) {
             .toList());
   }
 
-  /**
-   * Whether every code that a lost history gave is in use again. A resumption retires all the lost
-   * codes from some code on, so it is enough to look at the highest.
-   */
+  /** Whether every code that a lost history had in use is in use again. */
   boolean spareAllOf(TableMark lost, TableMark now) {
     return IntStream.range(0, now.marks().size())
         .allMatch(i -> spareAllOf(lost.marks().get(i), now.marks().get(i)));
   }
 
   private boolean spareAllOf(Mark lost, Mark now) {
-    long highest = lost.size();
-    return !TableMark.of(now).hasLost(TableMark.of(lost))
-        || (highest <= now.size()
-            && ranges.stream()
-                .filter(range -> range.dictionary.equals(now.dictionary()))
-                .noneMatch(range -> range.sizeBefore < highest && highest <= range.size));
+    return lost.size() <= now.size()
+        && ranges.stream()
+            .filter(range -> range.dictionary.equals(now.dictionary()))
+            .filter(range -> range.sizeBefore < lost.size())
+            .allMatch(range -> TableMark.share(range.version, lost, now));
   }
 
   @Override
@@ -49,7 +45,7 @@ public record RetiredCodes(List<Range> ranges) {
     return ranges.isEmpty()
         ? NONE
         : ranges.stream()
-            .map(range -> range.dictionary + ":" + range.sizeBefore + ":" + range.size)
+            .map(range -> range.dictionary + ":" + range.sizeBefore + ":" + range.version)
             .collect(Collectors.joining(" "));
   }
 }

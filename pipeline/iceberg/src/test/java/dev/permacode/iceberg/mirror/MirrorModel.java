@@ -261,18 +261,11 @@ public final class MirrorModel {
       return false;
     }
     Table target = lake.table(command.target());
-    String mark = target.properties().get(MirroredTable.MARK);
-    boolean endsRetired =
-        mark != null
-            && now.hasRetired(lake.dictionary.at(mark).mark().size())
-            && !lake.dictionary.at(mark).leadsTo(now);
     return target.currentSnapshot() != null
         && lake.tables.rows(target).stream()
             .filter(row -> row.code() != null)
             .allMatch(
-                row ->
-                    row.user().equals(now.valueOf(row.code()))
-                        || (endsRetired && now.hasRetired(row.code())));
+                row -> row.user().equals(now.valueOf(row.code())) || now.hasRetired(row.code()));
   }
 
   private void landLate(Runnable land) {

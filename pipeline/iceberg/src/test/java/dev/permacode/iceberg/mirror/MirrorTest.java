@@ -219,6 +219,19 @@ class MirrorTest {
   }
 
   @Test
+  void norDoesAnOldDayThatRetentionPassesOver() {
+    append(3, "d");
+    run(LOAD, since(4), PLAIN);
+    delete("b", "c");
+    assertThat(run(LOAD, SINCE_ALL, PLAIN).warnings())
+        .singleElement()
+        .asString()
+        .contains(": day=2, day=3.");
+    assertRefused(() -> run(LOAD), Reason.MAY_BE_RETENTION, ": day=2, day=3.");
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c", "d");
+  }
+
+  @Test
   void aCopyThatHasKeptDaysIsNotMadeExactUnasked() {
     run(LOAD, since(3), PLAIN);
     delete("a");

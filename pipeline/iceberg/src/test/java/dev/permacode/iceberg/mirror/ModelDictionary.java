@@ -44,11 +44,17 @@ final class ModelDictionary {
       return code >= 1 && code <= values.size() && valueOf(code) == null;
     }
 
+    private long versionThatGave(long code) {
+      return previous.values.size() < code ? mark.version() : previous.versionThatGave(code);
+    }
+
     RetiredCodes retiredCodes() {
       return new RetiredCodes(
           LongStream.rangeClosed(1, values.size())
               .filter(this::hasRetired)
-              .mapToObj(code -> new RetiredCodes.Range(mark.dictionary(), code - 1, code))
+              .mapToObj(
+                  code ->
+                      new RetiredCodes.Range(mark.dictionary(), code - 1, versionThatGave(code)))
               .toList());
     }
 

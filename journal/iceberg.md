@@ -1,6 +1,6 @@
 # Making one Iceberg table match another
 
-`load`, `encode`, `decode`, `bitmap` and `export` follow one rule for tables, which is in `pipeline/iceberg`. This page has its design, what a tester found, what was run, and where the time goes. [The manual](../docs/iceberg.md) has the limits that users meet.
+`load`, `encode`, `decode`, `bitmap` and `export` follow one rule for tables, which is in `pipeline/iceberg`. This page has its design, what a tester found, what was run, and where the time goes. [The manual](../docs/iceberg.md) has the limits that users meet. What it says of bounds, catching up, emptying and dropping a refused table is how 0.7.0 did it, and [a later rule](kept-days.md) has replaced that.
 
 ## The problem
 
@@ -255,10 +255,8 @@ What is left of the second is Iceberg's generic reader and writer, and a seventh
 
 ## Limits
 
-- Others' compaction of a target is undone, within the bound. After lost history, compacted files outside the bound are refused even if their codes are old.
-- A row whose time is null is outside every bound. Bounds are numbers, dates and timestamps, and not text.
-- The guard on bitmaps sees only whole partitions. Retention that takes part of one is copied.
+- Others' compaction of a target is undone, within the bound. After lost history, compacted files that can't be made again are refused even if their codes are old.
+- A row whose time is null is outside every bound, so only `--since all` removes it. Bounds are numbers, dates and timestamps, and not text.
 - A change of schema is committed before the rows, so it stays if the run is then refused. So does a branch that was opened.
-- A catalog that forbids something with 409 or 500 is taken to be busy. The run gives up with its words, and leaves a table that it created empty.
-- A run that is refused by the catalog looks at its own table and then drops it, in two requests. If it stalled between them while a smaller rival published, that rival's table would be dropped. Its files would remain, and the next run would make it again.
+- A catalog that forbids something with 409 or 500 is taken to be busy. The run gives up with its words.
 - Remote signing, SigV4 for REST, `.pyiceberg.yaml`, and pyiceberg's `auth.*` and `ssl.*` are not read. Settings for roles, profiles and server-side encryption are refused.

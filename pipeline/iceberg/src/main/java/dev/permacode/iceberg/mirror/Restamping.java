@@ -13,10 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.SnapshotRef;
 
 /**
  * Gives today's stamp to files whose codes are all back after lost history. A stamp is in a file's
@@ -32,7 +35,16 @@ final class Restamping {
 
   static List<DataFile> copies(
       PinnedTable target, List<FileScanTask> files, Stamp stamp, Copier copier) {
-    Map<String, Metrics> metrics = files.isEmpty() ? Map.of() : target.metricsOf(files);
+    if (files.isEmpty()) {
+      return List.of();
+    }
+    // The files may have been listed through the staging branch, which has other manifests.
+    Set<String> paths = files.stream().map(it -> it.file().location()).collect(Collectors.toSet());
+    Map<String, Metrics> metrics =
+        target.metricsOf(
+            target.files(SnapshotRef.MAIN_BRANCH).stream()
+                .filter(it -> paths.contains(it.file().location()))
+                .toList());
     String attempt = UnitOrder.newAttempt();
     List<DataFile> copies = new ArrayList<>();
     for (FileScanTask task : files) {

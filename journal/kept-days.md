@@ -1,0 +1,54 @@
+# Days that outlive their events
+
+Bitmaps are kept for years, and events for weeks. This page has the rule by which an Iceberg target keeps what retention takes from its source, and still follows deletes. [The rest of the design](iceberg.md) is older.
+
+## The problem
+
+In 0.7.0, `--since` answered two questions with one guess for each run: what to add, and what may be removed. So a run could disagree with the last one, with a rival and with retention.
+Testers (models) found sixteen faults on real processes. In five, following the product's own advice lost days for good. Each has a page in [bugs/](bugs/).
+
+## What a run may remove
+
+| Option | |
+|---|---|
+| A window that is a property of the table, and no `--since` on copies | It is the simplest. But users' jobs have the option, and some keep coded days. Not built. |
+| Always seal the source's oldest partition | A young table has only that partition, so no delete would reach its bitmaps. One late row in an older day would also unseal the day that retention is in. Not built. |
+| Replace a partition if the source has no fewer rows | Late rows hide what retention took, and every delete looks like retention. Not built. |
+| **Remember the source's earliest row** | Chosen. Retention takes the oldest rows first. While that row is there, whatever else has gone was deleted for another reason. |
+
+The earliest row comes from the manifests' statistics for one partition. Only a file with deletes or no statistics is read, and only if it could have the earliest.
+
+A delete of that very row can't be told from retention. So the run is refused, unless some run's `--since` has left the partition behind, which is the user's word that retention is expected there. Warning and going on was not chosen for that case, since a count would stay too high with status 0.
+
+Three things defeat the plain rule, and each has a remedy:
+
+| | Remedy |
+|---|---|
+| A late row arrives in a day that retention has passed. | The table remembers how far retention has come, and looks for the earliest row only from there. |
+| It arrives in the very partition that was the oldest. | If the next partition has been emptied, retention is taken to have gone past that too. |
+| Retention passes over one old partition for good, as a job that drops one day each night does after a failure. | A partition that was left behind is kept if it, or the one before it, has been emptied. This was found by reading, after the model had passed. |
+
+## What a run adds
+
+Every run adds every unit that the target lacks. Bitmaps can always take them, since a union doesn't mind repeats. A copy can't once the source has rewritten a kept partition, since the new files may be the old rows.
+
+Replacing such a partition whenever retention has not reached it would be the friendliest. It was not chosen, since a customer's shorter retention would then take rows before `--since`, which the manual rules out. Refusing always is what [stopped the hourly job](bugs/every-erasure-request-stops-load-with-since.md). So rows are counted: a run warns if the source may have more, and is refused only if it surely has, just as the partition leaves the bound.
+
+## Steps
+
+Staged steps used to remove files, which tied a branch to its run's bound. Now they only add, and the last commit removes what the publishing run's own options allow.
+
+Carrying a branch over a move of `main` was not built. Its files would have been added by snapshots that are not ancestors, or removed and added again, and Iceberg's incremental expiry may delete either kind. So a run whose branch a follower has published over makes those steps again, and keeps them in memory.
+
+## What the model found
+
+The model gained retention that stops within a day, backfills, restores with every pair, cut manifests, runs beside a busy source and a follower, and a user who follows each message. Its main promise needs no knowledge of the rule: a row that is older than all of its source stays until its partition is named.
+
+| Found | Remedy |
+|---|---|
+| At seed 114, `--assume-same` passed a retired code. A compacted file whose snapshot had expired was judged by the last lost mark, and not also by the table's. | It must pass under both. |
+| At seed 226, a run that resumed a branch failed to copy the files that the user had vouched for. It looked for their statistics in the branch's manifests. | It lists `main` for them. |
+
+My first guess at seed 114 was wrong, though it was a hole too: only the highest lost code was looked up. Now any resumption that the lost history doesn't share counts.
+
+A planted bug that takes in a partition astride a fixed time was not caught in 17 minutes of search, and was dropped. `BoundTest` has that case. The model has no rows with no time, and no `--as`.

@@ -73,7 +73,7 @@ class MirrorPlantsTest {
               "return idOf(MAIN_BRANCH) + \" \" +",
               "return",
               "",
-              8),
+              15),
           new Bug(
               "files are deleted after a failed commit",
               "Mirror",
@@ -94,7 +94,7 @@ class MirrorPlantsTest {
               "files.size() == files.getFirst().name.count()",
               "true",
               "",
-              20),
+              28),
           new Bug(
               "deletes in the target are overlooked",
               "Planner",
@@ -262,7 +262,7 @@ class MirrorPlantsTest {
               "hasStaged && !work.resumes",
               "false",
               "a run never ends beside a follower",
-              3),
+              8),
           new Bug(
               "every table may be dropped",
               "TableRefusal",

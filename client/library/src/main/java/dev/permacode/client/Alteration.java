@@ -133,9 +133,10 @@ final class Alteration {
     }
   }
 
+  /** As the audit does, it reads the strings that a list hides, so that those keep their codes. */
   private Rule withLockedStrays(Rule rule, Reply.Versions now) {
     try {
-      return new ValueReader(rule, opened.lookups, now.lineage()).withLockedStrays();
+      return new ValueReader(rule, opened.lookups.forAudit(), now.lineage()).withLockedStrays();
     } catch (PermacodeException mayNotDecode) {
       mayNotDecode.rethrowUnless(PermacodeException.Kind.DENIED);
       return rule;

@@ -7,9 +7,13 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.values.Prints;
 import dev.permacode.core.values.Reading;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Makes an {@link Erasure} of codes from any version, by the newest version's rule. */
@@ -22,10 +26,8 @@ final class ErasureMaker {
     this.lookups = lookups;
   }
 
-  /**
-   * The codes must be in use in that version. See {@link Snapshot#erase(Codes, long[], Duration)}.
-   */
-  Erasure erase(Head head, Codes codes, long[] absent, Duration purgeWithin) {
+  /** The codes must be in use in that version. See {@link Snapshot#erase(Codes, Set, Duration)}. */
+  Erasure erase(Head head, Codes codes, Set<Prints> absent, Duration purgeWithin) {
     long[] distinct =
         LongStream.of(codes.array())
             .filter(code -> code != Codes.NONE)
@@ -37,7 +39,7 @@ final class ErasureMaker {
         shardMap.context.ask(
             new CatalogRequest.Latest(
                 shardMap.spec.id(), false, CatalogRequest.Latest.FOR_A_CHANGE, ""));
-    if (distinct.length == 0 && absent.length == 0) {
+    if (distinct.length == 0 && absent.isEmpty()) {
       return eraseNothing(head, now, purgeWithin);
     }
     if (!now.lineage().contains(head)) {
@@ -46,19 +48,26 @@ final class ErasureMaker {
     Snapshot newest = new Snapshot(shardMap, lookups, now.lineage(), now.values(), Reading.EXACT);
     refuseStrays(newest, distinct);
     newest.surveyor.surveyBeforeErasing();
+    CatalogRequest.Erase request =
+        lookups.toErase(now.lineage(), distinct).with(new long[0], purgeWithin);
+    // In one order, so that a repeated erasure has the same list.
+    List<Prints> lost =
+        absent.stream().sorted(Comparator.comparingLong(it -> it.exact().high())).toList();
+    if (lost.isEmpty()) {
+      return Erasure.commit(shardMap, request);
+    }
     return Erasure.commit(
         shardMap,
-        lookups
-            .toErase(now.lineage(), distinct)
-            .with(LongStream.of(absent).sorted().distinct().toArray(), purgeWithin));
+        shardMap.hasReachedLevel(7)
+            ? request.with(
+                new CatalogRequest.Absent(head, lost.stream().map(Prints::toBytes).toList()))
+            : request.with(
+                lost.stream().mapToLong(it -> it.exact().high()).toArray(), purgeWithin));
   }
 
   /** It still takes along the bytes that wait, as they can from format 6 on. */
   private Erasure eraseNothing(Head foundIn, Reply.Versions now, Duration purgeWithin) {
-    if (now.lastErasure() > 0 && shardMap.topology().level() < 6) {
-      shardMap.refetch();
-    }
-    if (now.lastErasure() <= 0 || shardMap.topology().level() < 6) {
+    if (now.lastErasure() <= 0 || !shardMap.hasReachedLevel(6)) {
       return Erasure.ofNothing(shardMap, foundIn);
     }
     Head newest = now.lineage().head();

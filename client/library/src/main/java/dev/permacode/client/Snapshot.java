@@ -15,6 +15,7 @@ import dev.permacode.core.security.Identity;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.Prints;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Ruling;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -402,15 +404,16 @@ public final class Snapshot {
    * erasures too.
    */
   public Erasure erase(Codes codes, Duration purgeWithin) {
-    return erase(codes, new long[0], purgeWithin);
+    return erase(codes, Set.of(), purgeWithin);
   }
 
   /**
-   * Also erases values that this version lacks from the backups of its lost versions.
+   * For Permacode's own tools: also erases values that this version lacks, from the backups of its
+   * lost versions and from the loads that bring them again.
    *
-   * @param absent from {@link #fingerprintIfLost}
+   * @param absent from {@link #printsIfLost}
    */
-  public Erasure erase(Codes codes, long[] absent, Duration purgeWithin) {
+  public Erasure erase(Codes codes, Set<Prints> absent, Duration purgeWithin) {
     CatalogRequest.Erase.checkTerm(purgeWithin);
     checkCodes(codes, Snapshot::atIndex);
     return new ErasureMaker(shardMap, lookups).erase(head, codes, absent, purgeWithin);
@@ -418,12 +421,16 @@ public final class Snapshot {
 
   /**
    * What stands for a row of {@link #values} that this version lacks. It is empty for a null, and
-   * if no resume has retired a code that the value may have had.
+   * if neither a resume nor an import into a restore has retired a code that the value may have
+   * had.
    */
-  public OptionalLong fingerprintIfLost(Strings values, int row) {
-    return values.isNull(row) || lineage.resumptions().stream().allMatch(it -> it.retired() == 0)
-        ? OptionalLong.empty()
-        : OptionalLong.of(shardMap.spec.hash().fingerprint(values, row));
+  public Optional<Prints> printsIfLost(Strings values, int row) {
+    boolean mayHaveLost =
+        lineage.resumptions().stream().anyMatch(it -> it.retired() > 0)
+            || (shardMap.spec.isRestored() && lineage.retired() > 0);
+    return values.isNull(row) || !mayHaveLost
+        ? Optional.empty()
+        : Optional.of(Prints.of(shardMap.hash, values, row));
   }
 
   /** For batches whose strings may be too long to hold at once. */

@@ -132,24 +132,49 @@ public final class KeyedHash {
     return Bytes.getLong(tombstoneOf(strings, index), Long.BYTES);
   }
 
+  /** The first 128 bits of that digest. */
+  public long[] digest(Strings strings, int index) {
+    byte[] tombstone = tombstoneOf(strings, index);
+    return new long[] {
+      Bytes.getLong(tombstone, Long.BYTES), Bytes.getLong(tombstone, 2 * Long.BYTES)
+    };
+  }
+
+  /** 32 bits of the string's hash, whatever {@code bits} keeps. */
+  public int hint(Strings strings, int index) {
+    return (int) whole(strings, index);
+  }
+
+  /** What hides the {@link #hint} beside this digest, since the hash itself is no cipher. */
+  public int maskOf(long high, long low) {
+    byte[] digest = new byte[2 * Long.BYTES];
+    Bytes.setLong(digest, 0, high);
+    Bytes.setLong(digest, Long.BYTES, low);
+    return Bytes.getInt(macOf(digest), DIGEST_BYTES);
+  }
+
   private byte[] tombstoneOf(Strings strings, int index) {
     int start = strings.start(index);
     byte[] bytes = Arrays.copyOfRange(strings.bytes(), start, start + strings.length(index));
     if (strings.isErased(index)) {
       return bytes;
     }
-    byte[] key = new byte[Long.BYTES];
-    Bytes.setLong(key, 0, seed);
     byte[] tombstone = new byte[Long.BYTES + DIGEST_BYTES];
     Bytes.setLong(tombstone, 0, whole(strings, index));
+    System.arraycopy(macOf(bytes), 0, tombstone, Long.BYTES, DIGEST_BYTES);
+    return tombstone;
+  }
+
+  private byte[] macOf(byte[] bytes) {
+    byte[] key = new byte[Long.BYTES];
+    Bytes.setLong(key, 0, seed);
     try {
       Mac mac = Mac.getInstance(DIGEST);
       mac.init(new SecretKeySpec(key, DIGEST));
-      System.arraycopy(mac.doFinal(bytes), 0, tombstone, Long.BYTES, DIGEST_BYTES);
+      return mac.doFinal(bytes);
     } catch (GeneralSecurityException everyJavaHasIt) {
       throw new IllegalStateException(everyJavaHasIt);
     }
-    return tombstone;
   }
 
   /** Which of {@code count} equal, contiguous ranges holds the hash. */

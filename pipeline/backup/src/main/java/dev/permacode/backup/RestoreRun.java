@@ -13,6 +13,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Frame;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.records.VersionSplit;
@@ -255,7 +256,7 @@ public final class RestoreRun {
             i ->
                 new Unsent(
                     some.get(i).parent().version(),
-                    Frame.encode(VersionRecord.class, some.get(i)),
+                    Frame.encode(VersionRecord.class, some.get(i), FormatLevel.newest()),
                     splits.isEmpty() ? null : Frame.encode(VersionSplit.class, splits.get(i))))
         .toList();
   }

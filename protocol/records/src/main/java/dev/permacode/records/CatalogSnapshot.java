@@ -33,4 +33,5 @@ public record CatalogSnapshot(
     @Tag(800) List<SealedVersions> sealed,
     @Tag(value = 21, since = 5) List<WitnessedVersion> witnessed,
     @Tag(value = 810, since = 6) List<NotedLists> notedLists,
+    @Tag(value = 740, since = 7) List<Sweep> sweeps,
     @Tag(value = 870, since = 6, anyLength = true) List<WitnessEntry.Reached> lastOfDropped) {}

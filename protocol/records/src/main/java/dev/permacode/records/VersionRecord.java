@@ -125,7 +125,9 @@ public record VersionRecord(
         timeMillis,
         credential,
         erased.map(
-            it -> new ErasedPlaces(into.erasedShards(), it.positions(), it.list(), it.term())),
+            it ->
+                new ErasedPlaces(
+                    into.erasedShards(), it.positions(), it.list(), it.term(), it.kept())),
         version().digest());
   }
 
@@ -155,7 +157,8 @@ public record VersionRecord(
   /** About its bytes. Where sealed files end depends on it, so it is the same in every release. */
   public int weight() {
     int entries = shards.length + erased.map(it -> it.shards().length).orElse(0);
-    return 128 + 12 * entries + 8 * runs.length;
+    int kept = erased.flatMap(ErasedPlaces::kept).map(ErasedPlaces.Kept::weight).orElse(0);
+    return 128 + 12 * entries + 8 * runs.length + kept;
   }
 
   public Version version() {

@@ -155,6 +155,17 @@ public final class Chain {
     return left;
   }
 
+  /** The first few codes above {@code after} and up to {@code size}, rising. */
+  public long[] codesBetween(long after, long size, int most) {
+    return between(after, size).stream()
+        .flatMapToLong(
+            link ->
+                IntStream.range(after > 0 ? link.countThrough(after) : 0, link.countThrough(size))
+                    .mapToLong(link::codeAt))
+        .limit(most)
+        .toArray();
+  }
+
   /** The only link that may hold the code. */
   @Nullable Link linkReaching(long code) {
     int low = 0;

@@ -7,6 +7,8 @@ import java.util.List;
 final class ErasurePlants {
   private static final String LEASES = "server.lease.Leases";
   private static final String TOLD = "server.witness.ToldErasures";
+  private static final String VALUES = "server.witness.ErasedValues";
+  private static final String VALUE_LISTS = "server.leader.ValueLists";
 
   static final List<Plant> ALL =
       List.of(
@@ -14,44 +16,70 @@ final class ErasurePlants {
               "a node shows the strings of a list that its history lacks",
               new Edit("server.replica.Replica", "erasures.listsLacked(lease)", "List.of()")),
           new Plant(
-              "a restore's list hits an imported string by its position",
-              "test LostErasuresTest anImportOfAnErasedPairDoesNotBringItBack",
-              new Edit(
-                  "server.lease.HiddenStrings",
-                  "strings.label(row).codeAt(positions[first + row])",
-                  "positions[first + row]")),
-          new Plant(
-              "a list hides any string that has its code",
+              "a list hits any string that has its code",
               "test LostErasuresTest aListHitsNoOtherStringThatHasItsCode",
               new Edit(
-                  "server.lease.HiddenStrings",
-                  "hidden.has(hash.fingerprint(strings, row))",
-                  "true")),
+                  VALUES,
+                  "return seen.high() == print.high()",
+                  "return code == itsCode || seen.high() == print.high()")),
           new Plant(
-              "a list erases any string that has its code",
-              "test LostErasuresTest aListHitsNoOtherStringThatHasItsCode",
-              new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "true"),
+              "a list hits a value only under the code that it had",
               new Edit(
-                  "server.leader.ListedStrings",
-                  "Arrays.stream(list.fingerprints())",
-                  "byFingerprint.keySet().stream().mapToLong(it -> it)")),
+                  VALUES,
+                  "return seen.high() == print.high()",
+                  "return code == itsCode && seen.high() == print.high()")),
           new Plant(
-              "a list misses a value that was imported in another spelling",
-              "test RespelledErasuresTest anImportMayLackItsLoadsOwnKind",
-              new Edit(
-                  "server.witness.ErasedValues", "? imported : codes", "? imported : imported")),
+              "a list misses the spellings that its own kind joins",
+              "test ValueErasuresTest aKindJoinsTheSpellingsOfTwoHistories",
+              new Edit(VALUES, "|| joining == listKind", "")),
+          new Plant(
+              "a list misses the spellings that another history's kind joins",
+              "test ValueErasuresTest soDoesAKindThatIsGivenOnlyAfterTheErasure",
+              new Edit(VALUES, "|| joining == ownKind", "")),
+          new Plant(
+              "a list of bytes hits another spelling",
+              "test ValueErasuresTest withNoKindAnotherSpellingIsAnotherValue",
+              new Edit(VALUES, "(joining == ValueKind.BYTES", "(true")),
           new Plant(
               "a list of an imported value misses the original's spelling",
               "test RespelledErasuresTest anErasureOfAnImportedIdReachesTheOriginalsSpelling",
-              new Edit(
-                  "server.witness.ErasedValues", "? imported : codes", "? new long[0] : codes")),
+              new Edit(VALUES, "code != Codes.NONE && code == itsCode", "false")),
           new Plant(
               "a list is committed with none of its strings",
-              new Edit("server.leader.ListedStrings", "erased.has(fingerprints[row])", "false")),
+              new Edit(VALUE_LISTS, "hits.add(sight.string);", "")),
           new Plant(
               "a list misses a value's lost code",
               "test LostErasuresTest aValueIsErasedUnderItsLostCodeToo",
-              new Edit("server.leader.ListedStrings", "it.retired() > 0", "false")),
+              new Edit(VALUE_LISTS, "countOf(shared) < countOf(at)", "false")),
+          new Plant(
+              "a value that a history lacks is forgotten once its list is committed",
+              new Edit(VALUE_LISTS, "awaited.add(value);", "")),
+          new Plant(
+              "an awaited value's bytes stay",
+              "test ValueErasuresTest aLostValueStaysErasedWhenItIsLoadedAgain",
+              new Edit("server.leader.Sweeps", "erase(dictionary, head, some)", "some.size()")),
+          new Plant(
+              "an erasure that finds nothing passes over an import's gaps",
+              "test ValueErasuresTest itReachesACodeThatAnImportSkipped",
+              new Edit(
+                  "client.Snapshot",
+                  "shardMap.spec.isRestored() && lineage.retired() > 0",
+                  "false")),
+          new Plant(
+              "an import pairs an erased code with another value",
+              "test ValueErasuresTest anImportThatPairsAnErasedCodeWithAnotherValueIsRefused",
+              new Edit("client.imports.ByValue", "erased.check(faults);", "")),
+          new Plant(
+              "a list of format 6 searches only a part of a wide import",
+              "test ValueErasuresTest soItDoesByAListOfFormatSix",
+              new Edit(
+                  "server.leader.EarlierLists",
+                  "last == null ? range.upTo() : last.size()",
+                  "range.upTo()")),
+          new Plant(
+              "an alter can't lock a hidden id's spelling",
+              "test ValueErasuresTest aLostAlterPassesThoughAnErasedIdIsInASpellingOfItsOwnHere",
+              new Edit("client.Alteration", "opened.lookups.forAudit()", "opened.lookups")),
           new Plant(
               "a node gets lists only from the witness",
               "test LostErasuresTest nodesThatCannotReachTheWitnessGetTheListsFromTheLeader",

@@ -12,6 +12,7 @@ import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Prints;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.ErasureList;
@@ -45,9 +46,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * No restore of a backup or of disks brings an erased value back: every copy hides the witness's
  * lists.
  */
-class LostErasuresTest extends OperatedCluster {
+class LostErasuresTest extends ErasingCluster {
   LostErasuresTest() {
-    super(new Scene(1, 3, 3, 1, 1 << 30, true));
+    super(1);
     load(IDS, "ann");
     load(IDS, "bob");
   }
@@ -192,6 +193,22 @@ class LostErasuresTest extends OperatedCluster {
 
   @Test
   void aListHitsNoOtherStringThatHasItsCode() {
+    backUp(IDS);
+    Scene.Client standby = startAStandby();
+    load(IDS, "cy");
+    // An import that comes after the erasure is refused.
+    long version = standby.call(it -> importPair(it, IDS, "dee", 3)).version();
+    erase("cy");
+    scene.world.runFor(Lease.LONGEST);
+    assertThat(standby.<List<@Nullable String>>call(it -> decode(it, version, 3)))
+        .containsExactly("dee");
+    standby.call(it -> it.resume(IDS));
+    assertThat(standby.<List<@Nullable String>>call(it -> decode(it, version, 3)))
+        .containsExactly("dee");
+  }
+
+  @Test
+  void norOneThatAForkedHistoryLoadedUnderIt() {
     List<Drive.Image> old = scene.copyDisks();
     Map<String, byte[]> oldWitness = Map.copyOf(cluster.witness.files());
     load(IDS, "dee");
@@ -248,14 +265,14 @@ class LostErasuresTest extends OperatedCluster {
         new Observer() {
           @Override
           public void request(SimProcess from, SimProcess to, Request<?> request) {
-            if (request instanceof NodeRequest.Fingerprint it) {
-              asked.addAndGet(it.positions().length);
+            if (request instanceof NodeRequest.FindErased) {
+              asked.incrementAndGet();
             }
           }
         });
 
     call(it -> it.resume(IDS, 2000));
-    assertThat(asked.get()).isBetween(500L, 1100L);
+    assertThat(asked.get()).isBetween(1L, 2L);
     Collection<@Nullable String> values =
         call(it -> contentsOf(it.dictionary(IDS).latest())).values();
     assertThat(values).filteredOn(Objects::isNull).hasSize(5);
@@ -322,16 +339,6 @@ class LostErasuresTest extends OperatedCluster {
     call(it -> it.resume(IDS, code));
   }
 
-  private void eraseThoughAbsent(String value) {
-    run(
-        it -> {
-          Snapshot latest = it.dictionary(IDS).latest();
-          Strings row = Strings.of(List.of(value));
-          latest.erase(
-              latest.find(row), latest.fingerprintIfLost(row, 0).stream().toArray(), Duration.ZERO);
-        });
-  }
-
   @Test
   void aListIsCommittedOverTheGapsOfARetiredImport() {
     long top = 1L << 40;
@@ -392,9 +399,11 @@ class LostErasuresTest extends OperatedCluster {
     byte[] file = Objects.requireNonNull(cluster.witness.files().get(lists().getFirst()));
     ErasureList list = Frame.decode(ErasureList.class, file, "It");
     assertThat(list.codes()).containsExactly(3);
-    assertThat(list.fingerprints())
-        .hasSize(1)
-        .doesNotContain(spec.hash().of(Strings.of(List.of(PERSON)), 0));
+    assertThat(list.count()).isOne();
+    Prints.Print print = Prints.read(list.values().orElseThrow().prints().getFirst()).exact();
+    long hash = spec.hash().of(Strings.of(List.of(PERSON)), 0);
+    assertThat(List.of(print.high(), print.low())).doesNotContain(hash);
+    assertThat(print.hint()).isNotIn((int) hash, (int) (hash >>> Integer.SIZE));
     assertThat(new String(file, StandardCharsets.ISO_8859_1)).doesNotContain("zoe", "example");
   }
 
@@ -478,7 +487,7 @@ class LostErasuresTest extends OperatedCluster {
   }
 
   @Test
-  void aListThatCannotBeWrittenAgainWholeCountsAsLost() {
+  void aListOfFormatSixThatCannotBeWrittenAgainWholeCountsAsLost() {
     restoreAfterAListIsLost(false);
   }
 
@@ -491,7 +500,7 @@ class LostErasuresTest extends OperatedCluster {
     List<Drive.Image> old = scene.copyDisks();
     load(IDS, PERSON);
     backUp(IDS);
-    erase(PERSON);
+    eraseAsFormatSixDid(List.of("nobody"), 3);
     restore(old);
     call(it -> it.resume(IDS, 3));
     cluster.witness.files().clear();

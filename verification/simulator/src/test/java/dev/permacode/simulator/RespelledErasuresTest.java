@@ -8,11 +8,9 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
-import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,11 +88,6 @@ class RespelledErasuresTest extends OperatedCluster {
 
     call(it -> importPair(it, IDS, "007", 2));
     assertThat(decodes(2)).isFalse();
-    UnaryOperator<Rule> toIntegers = rule -> rule.withKind(ValueKind.INTEGER);
-    assertThat(failure(Kind.INVALID, it -> it.dictionary(IDS).alter(toIntegers)))
-        .contains("second code");
-
-    goBackToTheBackup();
     alterTo(ValueKind.INTEGER);
     call(it -> importPair(it, IDS, "007", 2));
     assertResumesWithout(2, "007", "7");
@@ -128,14 +121,13 @@ class RespelledErasuresTest extends OperatedCluster {
   }
 
   @Test
-  void anImportMayLackItsLoadsOwnKind() {
+  void anImportThatLacksItsLoadsOwnKindIsRefused() {
     backUpAndLoadSeven();
     eraseCode(2);
     goBackToTheBackup();
-
-    call(it -> importPair(it, IDS, "007", 2));
-
-    assertResumesWithout(2, "007");
+    assertThat(failure(Kind.INVALID, it -> importPair(it, IDS, "007", 2))).contains("--as");
+    call(it -> importPair(it, IDS, "7", 2));
+    assertResumesWithout(2, "7");
     assertThat(failure(Kind.INVALID, it -> loadSeven(it, "second"))).contains("erased");
   }
 

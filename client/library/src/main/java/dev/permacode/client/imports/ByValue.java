@@ -119,9 +119,11 @@ public final class ByValue {
   public Sorted sort(boolean allowGaps) {
     long size = Math.max(base.head().size(), highestRead.get());
     ByCode byCode = new ByCode(workspace, base.head().size(), size, faults, allowGaps);
+    ErasedCodes erased = new ErasedCodes(shardMap, base.head().size(), size);
     List<Piles.Pile> all = piles.inOrder();
     List<List<Block>> byPile = new ArrayList<>(Collections.nCopies(all.size(), List.of()));
-    workspace.parallel(all.size(), i -> byPile.set(i, sort(all.get(i), i, byCode)));
+    workspace.parallel(all.size(), i -> byPile.set(i, sort(all.get(i), i, byCode, erased)));
+    erased.check(faults);
     Blocks blocks = new Blocks(byPile);
     Listing listing = byCode.sort(blocks);
     faults.refuseIfAny();
@@ -129,7 +131,7 @@ public final class ByValue {
         workspace, base.head(), size, blocks, listing, digest.sum() + byCode.digest());
   }
 
-  private List<Block> sort(Piles.Pile pile, int number, ByCode byCode) {
+  private List<Block> sort(Piles.Pile pile, int number, ByCode byCode, ErasedCodes erased) {
     Rows rows = read(pile);
     pile.free();
     int[] order = distinct(rows, pile);
@@ -139,7 +141,11 @@ public final class ByValue {
     for (int from = 0, to; from < order.length; from = to) {
       to = rows.endOfWeight(order, from, workspace.handWeight);
       batch.setTo(rows, order, from, to);
-      cut(batch, newIn(batch), blocks, feed);
+      int[] fresh = newIn(batch);
+      for (int row : fresh) {
+        erased.note(batch.values, row, batch.numbers[row]);
+      }
+      cut(batch, fresh, blocks, feed);
     }
     feed.end();
     rowsSorted.add(pile.count);

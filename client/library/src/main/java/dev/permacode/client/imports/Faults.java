@@ -19,6 +19,8 @@ public final class Faults {
     TWO_CODES("Values with two codes"),
     TWO_VALUES("Codes with two values"),
     CLASH("Pairs that clash with the dictionary"),
+    ERASED_CODE(
+        "Codes that were erased with another value; check the input and its --as, or leave these out with --allow-gaps"),
     ONLY_GAPS(
         "Higher codes with no value, and no new pair to retire them with; give the highest to 'resume --after'"),
     GAP("Gaps in the codes, which --allow-gaps would retire for good");

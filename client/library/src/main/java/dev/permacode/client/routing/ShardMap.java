@@ -184,4 +184,12 @@ public final class ShardMap {
     }
     return Call.toNode(context.scheduler(), context.transport(), known, node, request);
   }
+
+  /** Whether the cluster is at this format level. It asks again before it says no. */
+  public boolean hasReachedLevel(int level) {
+    if (topology().level() < level) {
+      refetch();
+    }
+    return topology().level() >= level;
+  }
 }

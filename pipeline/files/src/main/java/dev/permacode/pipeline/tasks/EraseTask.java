@@ -13,6 +13,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Prints;
 import dev.permacode.core.values.Rule;
 import dev.permacode.formats.Batches;
 import dev.permacode.pipeline.columns.Column;
@@ -83,8 +84,7 @@ public record EraseTask(Coding coding, Until until, Duration purgeWithin)
           Optional.empty());
     }
     means.progress().show("Erasing");
-    Erasure erasure =
-        snapshot.erase(codes, search.absent.stream().mapToLong(it -> it).toArray(), purgeWithin);
+    Erasure erasure = snapshot.erase(codes, search.absent, purgeWithin);
     List<Address> unreached = until == Until.GONE ? erasure.awaitGone() : erasure.awaitHidden();
     return new Result(
         erasure.version(),
@@ -107,7 +107,7 @@ public record EraseTask(Coding coding, Until until, Duration purgeWithin)
     private static final Pattern THOUSANDS = Pattern.compile("\\D*[1-9]\\d{0,2}\\.000\\D*");
 
     final Set<Long> found = new HashSet<>();
-    final Set<Long> absent = new HashSet<>();
+    final Set<Prints> absent = new HashSet<>();
     long rows;
     long notFound;
     private final Snapshot asRead;
@@ -144,8 +144,8 @@ public record EraseTask(Coding coding, Until until, Duration purgeWithin)
           found.addAll(List.of(read.array()[row], written.array()[row]));
           if (!read.has(row) && !written.has(row)) {
             notFound++;
-            asRead.fingerprintIfLost(values, row).ifPresent(absent::add);
-            asWritten.fingerprintIfLost(exact, row).ifPresent(absent::add);
+            asRead.printsIfLost(values, row).ifPresent(absent::add);
+            asWritten.printsIfLost(exact, row).ifPresent(absent::add);
           }
         }
       }

@@ -77,6 +77,7 @@ final class CommandEffects {
               .ifPresent(it -> stop(it.withLostErasure(lost.erasedMillis())));
       case Command.Renumber renumber -> renumber(renumber.least());
       case Command.NoteLists note -> noteLists(note);
+      case Command.NoteSweep note -> state.log(note.sweep().dictionary()).note(note.sweep());
       case Command.Resume resume -> resume(resume);
       case Command.HoldLoads held -> holdLoads(held.hold());
       case Command.Erase erase -> erase(erase);

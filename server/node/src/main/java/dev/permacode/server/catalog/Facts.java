@@ -12,16 +12,20 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.ErasedPlaces;
+import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PurgeTerm;
 import dev.permacode.records.RuleRecord;
+import dev.permacode.records.Sweep;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -206,7 +210,8 @@ public final class Facts {
     return new Reply.Changes(
         changes,
         changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()),
-        catalog.lastErasure(request.dictionary()));
+        catalog.lastErasure(request.dictionary()),
+        Optional.of(catalog.read(request.dictionary(), Facts::kindOf)));
   }
 
   public Reply.Changes change(CatalogRequest.ChangeWithCode request) {
@@ -226,8 +231,13 @@ public final class Facts {
           return new Reply.ShardDigests(
               log.digestsOf(request.shards()),
               log.lineage(),
-              catalog.lastErasure(request.dictionary()));
+              catalog.lastErasure(request.dictionary()),
+              kindOf(log));
         });
+  }
+
+  private static Reply.KindAsOf kindOf(VersionLog log) {
+    return new Reply.KindAsOf(log.rules.now().rule().kind(), log.head().version());
   }
 
   public Reply.Erased erased(CatalogRequest.ListErased request) {
@@ -238,6 +248,7 @@ public final class Facts {
     IntStream.Builder shards = IntStream.builder();
     LongStream.Builder positions = LongStream.builder();
     List<Reply.ErasureTerm> terms = new ArrayList<>();
+    List<Reply.Awaited> awaited = new ArrayList<>();
     for (int next = 0, count = 0, bytes = 0;
         next < versions.size() && versions.get(next) <= through;
         next++) {
@@ -250,6 +261,7 @@ public final class Facts {
           count++;
         }
       }
+      places.awaiting().map(Facts::awaitedOf).ifPresent(awaited::add);
       long within = places.term().map(PurgeTerm::withinMillis).orElse(0L);
       terms.add(new Reply.ErasureTerm(versions.get(next), count, within, record.purgeByMillis()));
       bytes += record.weight();
@@ -266,7 +278,18 @@ public final class Facts {
                     .mapToLong(Map.Entry::getKey)
                     .toArray());
     return new Reply.Erased(
-        shards.build().toArray(), positions.build().toArray(), lineage, lists, terms);
+        shards.build().toArray(), positions.build().toArray(), lineage, lists, terms, awaited);
+  }
+
+  private static Reply.Awaited awaitedOf(ErasedPlaces.Kept kept) {
+    ErasureList.Values all = kept.list().values().orElseThrow();
+    return new Reply.Awaited(
+        all.kind().toKind(), Arrays.stream(kept.awaited()).mapToObj(all.prints()::get).toList());
+  }
+
+  /** Empty unless the dictionary awaits erased values. */
+  public Optional<Sweep> sweep(long dictionary) {
+    return catalog.read(dictionary, log -> log.sweep);
   }
 
   public Reply.Records records(CatalogRequest.ReadRecords request) {
@@ -278,7 +301,7 @@ public final class Facts {
     return new Reply.Records(
         rules.frame(),
         page(request.dictionary(), versions, false).stream()
-            .map(record -> Frame.encode(VersionRecord.class, record))
+            .map(record -> Frame.encode(VersionRecord.class, record, FormatLevel.newest()))
             .toList());
   }
 

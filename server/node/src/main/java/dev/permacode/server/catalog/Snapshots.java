@@ -142,6 +142,7 @@ final class Snapshots {
                     new NotedLists(
                         it.getKey(), it.getValue().stream().mapToLong(id -> id).toArray()))
             .toList(),
+        state.logs.values().stream().flatMap(log -> log.sweep.stream()).toList(),
         List.copyOf(state.lastOfDropped.values()));
   }
 
@@ -187,6 +188,7 @@ final class Snapshots {
         log.append(readFrame(in, VersionRecord.class));
       }
     }
+    saved.sweeps().forEach(it -> state.log(it.dictionary()).sweep = Optional.of(it));
     state.notedLists.clear();
     saved
         .notedLists()

@@ -13,9 +13,12 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
+import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.Hold;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.SealedVersions;
+import dev.permacode.records.StoredKind;
+import dev.permacode.records.Sweep;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.records.VersionSplit;
 import java.util.ArrayDeque;
@@ -60,6 +63,9 @@ final class VersionLog {
 
   /** The ids among those of erasures by earlier releases. */
   final Set<Long> earlierLists = new HashSet<>();
+
+  /** Empty unless some erasure awaits values. */
+  Optional<Sweep> sweep = Optional.empty();
 
   private final long[] shardDigests;
   private final long[] shardSizes;
@@ -242,7 +248,22 @@ final class VersionLog {
             keep(Codec.encode(VersionRecord.class, record))));
     changedMillis = record.timeMillis();
     record.erased().ifPresent(places -> noteErasure(head(), places.list(), record.purgeByMillis()));
+    record.erased().flatMap(ErasedPlaces::awaiting).ifPresent(this::await);
     record.addTo(shardSizes, shardDigests);
+  }
+
+  private void await(ErasedPlaces.Kept list) {
+    sweep =
+        Optional.of(
+            new Sweep(
+                spec.id(),
+                head().version(),
+                Math.min(list.searchedSize(), sweep.map(Sweep::size).orElse(Long.MAX_VALUE)),
+                sweep.map(Sweep::kind).orElse(StoredKind.of(rules.now().rule().kind()))));
+  }
+
+  void note(Sweep done) {
+    sweep = sweep.map(it -> it.erasure() == done.erasure() ? done : it);
   }
 
   private Supplier<byte[]> keep(byte[] bytes) {

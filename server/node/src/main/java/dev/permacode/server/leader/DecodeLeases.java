@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Closure;
 import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
@@ -144,7 +145,7 @@ public final class DecodeLeases {
         List.of(
             passingOn.await(
                 wanted,
-                () -> Frame.encode(ErasureList.class, readAndNote(wanted)),
+                () -> Frame.encode(ErasureList.class, readAndNote(wanted), FormatLevel.newest()),
                 PermacodeException.unavailable(
                     "The leader has yet to read the list from the witness."))));
   }

@@ -3,8 +3,10 @@ package dev.permacode.server.leader;
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.CatalogRequest.Absent;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.values.Prints;
 import dev.permacode.records.Command;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.ErasureList;
@@ -12,7 +14,9 @@ import dev.permacode.records.PurgeTerm;
 import dev.permacode.records.StoredHead;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.ErasedIds;
+import dev.permacode.server.leader.ValueLists.Part;
 import dev.permacode.server.witness.ErasureFiles;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -56,71 +60,104 @@ final class EraseRequests {
    */
   LoadState erase(CatalogRequest.Erase request) {
     refuseUnlessErasable(request);
-    long within = request.purgeWithinMillis();
-    PurgeTerm term = new PurgeTerm(within, office.scheduler.now().toEpochMilli() + within);
-    ErasedPlaces places =
-        new ErasedPlaces(request.shards(), request.positions())
-            .withTerm(Optional.of(term).filter(_ -> within > 0));
-
+    long places = new ErasedPlaces(request.shards(), request.positions()).digest();
     return erasing.await(
         List.of(
             request.dictionary(),
             request.at(),
-            Digests.fold(places.digest(), request.absent()),
-            within),
-        () -> erase(request, places),
+            Digests.fold(places, request.absent()),
+            request
+                .lost()
+                .map(
+                    it ->
+                        Digests.fold(
+                            0,
+                            it.prints().stream()
+                                .mapToLong(each -> Prints.read(each).exact().high())
+                                .toArray())),
+            request.purgeWithinMillis()),
+        () -> carryOut(request),
         PermacodeException.unavailable("The erasure is still being written down.").afterChange());
   }
 
-  private LoadState erase(CatalogRequest.Erase request, ErasedPlaces unnamed) {
+  /** It takes as long as the nodes and the witness do, so no request's own thread may call it. */
+  LoadState carryOut(CatalogRequest.Erase request) {
     long dictionary = request.dictionary();
     Optional<ErasedPlaces> last = catalog.erasedBy(dictionary, catalog.lastErasureList(dictionary));
     boolean hastens =
         last.flatMap(ErasedPlaces::term)
             .filter(it -> it.withinMillis() > request.purgeWithinMillis())
             .isPresent();
-    if (request.positions().length + request.absent().length == 0 && last.isPresent() && !hastens) {
+    boolean isEmpty =
+        request.positions().length + request.absent().length == 0 && request.lost().isEmpty();
+    if (isEmpty && last.isPresent() && !hastens) {
       String loadId = catalog.version(dictionary, catalog.lastErasure(dictionary)).loadId();
       return catalog.committed(dictionary, loadId).orElseThrow();
     }
-    ErasureList list =
-        new ListedStrings(office, pulses, dictionary, request.at())
-            .listOf(unnamed)
-            .withAbsent(request.absent());
-    ErasedPlaces places = unnamed.ofList(idOf(dictionary, list, unnamed, hastens));
-    if (catalog.erasedBy(dictionary, places.list()).isEmpty()) {
+    List<Part> parts =
+        partsOf(request).stream()
+            .map(
+                it ->
+                    new Part(
+                        it.list(),
+                        it.places().ofList(idOf(dictionary, it.list(), it.places(), hastens))))
+            .toList();
+    List<Long> ids = parts.stream().map(it -> it.places().list()).toList();
+    if (ids.stream().anyMatch(id -> catalog.erasedBy(dictionary, id).isEmpty())) {
       ShardRoom.requireRoomToErase(catalog.topology(), dictionary, pulses);
     }
     // Again, since that may have taken long, and there is no way back from the list.
     refuseUnlessErasable(request);
-    beingErased.add(places.list());
+    beingErased.addAll(ids);
     try {
-      return Proposed.get(() -> listAndCommit(request, list, places));
+      return Proposed.get(() -> listAndCommit(request, parts, ids));
     } catch (PermacodeException e) {
       hasLeftWork = true;
       throw e;
     } finally {
-      beingErased.remove(places.list());
+      ids.forEach(beingErased::remove);
     }
   }
 
-  private LoadState listAndCommit(
-      CatalogRequest.Erase request, ErasureList list, ErasedPlaces places) {
+  /** A client of format 6 has only 64 bits of each value that it did not find. */
+  private List<Part> partsOf(CatalogRequest.Erase request) {
+    long within = request.purgeWithinMillis();
+    PurgeTerm term = new PurgeTerm(within, office.scheduler.now().toEpochMilli() + within);
+    ErasedPlaces places =
+        new ErasedPlaces(request.shards(), request.positions())
+            .withTerm(Optional.of(term).filter(_ -> within > 0));
+    if (catalog.topology().level() >= ValueLists.LEVEL && request.absent().length == 0) {
+      return new ValueLists(office, pulses, request.dictionary(), request.at())
+          .listsOf(places, request.lost());
+    }
+    ErasureList list =
+        new EarlierLists(office, pulses, request.dictionary(), request.at()).listOf(places);
+    return List.of(new Part(list.withAbsent(request.absent()), places));
+  }
+
+  /** Returns the newest of their versions. */
+  private LoadState listAndCommit(CatalogRequest.Erase request, List<Part> parts, List<Long> ids) {
     long origin = catalog.topology().layout(request.dictionary()).spec().origin();
-    files.add(origin, places.list(), list);
+    parts.forEach(it -> files.add(origin, it.places().list(), it.list()));
     ListWatch.Look look = watch.afresh();
-    if (!look.isTheClusters() || !look.listing().lists(origin).contains(places.list())) {
+    if (!look.isTheClusters() || !look.listing().lists(origin).containsAll(ids)) {
       throw witness.whyLoadsWait();
     }
-    return commit(request.dictionary(), request.at(), places, request.credential());
+    return parts.stream()
+        .map(it -> commit(request.dictionary(), request.at(), it.places(), request.credential()))
+        .max(Comparator.comparingLong(it -> it.version().version()))
+        .orElseThrow();
   }
 
   private void refuseUnlessErasable(CatalogRequest.Erase request) {
     long dictionary = request.dictionary();
     requireCurrentCatalog(dictionary);
     refuseIfUnresumed(catalog, dictionary);
-    if (!catalog.knows(dictionary, request.at())) {
-      throw request.at().notInThisHistory();
+    for (Head version :
+        List.of(request.at(), request.lost().map(Absent::searched).orElse(request.at()))) {
+      if (!catalog.knows(dictionary, version)) {
+        throw version.notInThisHistory();
+      }
     }
     new ErasedIds(catalog, dictionary).requireNoStraysSince(request.at().version());
   }
@@ -167,7 +204,7 @@ final class EraseRequests {
     return repeated.orElse(id);
   }
 
-  LoadState commit(long dictionary, Head at, ErasedPlaces places, String credential) {
+  LoadState.Committed commit(long dictionary, Head at, ErasedPlaces places, String credential) {
     Command.Erase command =
         new Command.Erase(
             dictionary,

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps the catalog's erasures and the witness's lists the same. An erasure is first a list in the
@@ -45,6 +46,7 @@ public final class ErasureKeeper {
   private static final int VALUES_AT_ONCE = 1 << 18;
 
   public final DecodeLeases leases;
+  public final ErasedPairs pairs;
   final EraseRequests requests;
 
   private final Office office;
@@ -54,6 +56,7 @@ public final class ErasureKeeper {
   private final ErasureFiles files;
   private final ListWatch watch;
   private final ListGaps gaps;
+  private final Sweeps sweeps;
   private final SharedWork<Boolean> settling;
 
   private long lastLookJudged;
@@ -69,6 +72,8 @@ public final class ErasureKeeper {
     this.gaps = new ListGaps(catalog, witness);
     this.leases = new DecodeLeases(office, pulses, witness, files, watch);
     this.requests = new EraseRequests(office, pulses, witness, files, watch);
+    this.pairs = new ErasedPairs(office, files, this::listForARequest);
+    this.sweeps = new Sweeps(office, pulses, requests);
     this.settling = new SharedWork<>(office.scheduler);
   }
 
@@ -167,11 +172,13 @@ public final class ErasureKeeper {
   void run() {
     while (office.isHeld()) {
       boolean hasFailed = !tendAll();
+      sweeps.runIfDue();
       if (hasFailed) {
         office.scheduler.sleep(RETRY_AFTER);
       }
       Deadline idle = new Deadline(office.scheduler, hasFailed ? Duration.ZERO : LONGEST_IDLE);
       while (office.isHeld() && !idle.passed() && !watch.news.await(this::hasWork, TICK)) {
+        sweeps.runIfDue();
         office.rest.await();
       }
     }
@@ -267,7 +274,7 @@ public final class ErasureKeeper {
         throw unreadable;
       }
       batch.put(id, list);
-      values += list.fingerprints().length;
+      values += list.count();
       if (values >= VALUES_AT_ONCE) {
         commitAll(dictionary, batch);
         batch.clear();
@@ -285,14 +292,20 @@ public final class ErasureKeeper {
     new Hearing(office, pulses).awaitSightings();
     requests.requireCurrentCatalog(dictionary);
     Head head = catalog.head(dictionary);
-    Function<ErasureList, ErasedPlaces> places =
-        new ListedStrings(office, pulses, dictionary, head).placesOf(List.copyOf(lists.values()));
+    Map<Long, ErasureList> byValue = new LinkedHashMap<>(lists);
+    byValue.values().removeIf(it -> it.values().isEmpty());
+    Function<ErasureList, ErasedPlaces> ofValues =
+        new ValueLists(office, pulses, dictionary, head).placesOf(byValue);
+    Function<ErasureList, ErasedPlaces> ofEarlier =
+        new EarlierLists(office, pulses, dictionary, head)
+            .placesOf(lists.values().stream().filter(it -> it.values().isEmpty()).toList());
     lists.forEach(
         (id, list) -> {
           // Again, since the search may have taken long.
           requests.requireCurrentCatalog(dictionary);
           if (catalog.erasedBy(dictionary, id).isEmpty()) {
-            requests.commit(dictionary, head, places.apply(list).ofList(id), "");
+            ErasedPlaces places = (list.values().isPresent() ? ofValues : ofEarlier).apply(list);
+            requests.commit(dictionary, head, places.ofList(id), "");
           }
         });
   }
@@ -306,9 +319,10 @@ public final class ErasureKeeper {
           catalog
               .erasedBy(spec.id(), id)
               .orElseThrow(() -> PermacodeException.unavailable("The catalog is being rebuilt."));
-      ErasureList list =
-          new ListedStrings(office, pulses, spec.id(), catalog.head(spec.id())).listOf(places);
-      (places.list() == 0 ? Optional.of(list) : asFirstWritten(id, list))
+      places
+          .kept()
+          .map(ErasedPlaces.Kept::list)
+          .or(() -> asFirstWritten(spec.id(), id, places))
           .ifPresentOrElse(
               it -> files.add(spec.origin(), id, it), () -> files.markLost(spec.origin(), id));
     }
@@ -318,12 +332,29 @@ public final class ErasureKeeper {
   }
 
   /**
-   * Leaves out the codes that were retired after the erasure. It is empty if this history lacks
-   * some of the list's strings or retired ranges.
+   * Makes the list again from the tombstones. One of format 6 leaves out the codes that were
+   * retired after it, and can't be made if this history lacks some of its strings or retired
+   * ranges.
    */
-  private static Optional<ErasureList> asFirstWritten(long id, ErasureList now) {
-    return IntStream.rangeClosed(0, now.retired().size())
-        .mapToObj(now::withFirstRetired)
+  private Optional<ErasureList> asFirstWritten(long dictionary, long id, ErasedPlaces places) {
+    Head head = catalog.head(dictionary);
+    ErasureList now = new EarlierLists(office, pulses, dictionary, head).listOf(places);
+    if (places.list() == 0) {
+      return Optional.of(now);
+    }
+    long version =
+        catalog
+            .committed(dictionary, places.loadId())
+            .orElseThrow(head::notInThisHistory)
+            .version()
+            .version();
+    Stream<ErasureList> byValue =
+        catalog.topology().level() < ValueLists.LEVEL
+            ? Stream.empty()
+            : new ValueLists(office, pulses, dictionary, head)
+                .candidatesFor(places, catalog.head(dictionary, version - 1));
+    return Stream.concat(
+            byValue, IntStream.rangeClosed(0, now.retired().size()).mapToObj(now::withFirstRetired))
         .filter(it -> EraseRequests.isNamedBy(id, it))
         .findFirst();
   }

@@ -10,19 +10,20 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.PackedCodes;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.ErasedPlaces;
-import dev.permacode.records.ErasureList;
 import dev.permacode.server.catalog.Facts;
-import dev.permacode.server.witness.ErasedValues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,17 +34,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Asks the nodes for what leads from an erasure's places to its list, and back. Places are those of
- * one history, while a list fits all.
+ * Asks the nodes about the strings of one version, for an erasure's list. Places are those of one
+ * history, while a list fits all.
  */
 final class ListedStrings {
   private static final int MOST_IN_A_REQUEST = 8192;
-  private static final int CODES_AT_A_TIME = 1 << 18;
   private static final int REQUESTS_AT_ONCE = 16;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
-
-  /** A string that has the fingerprint of an erased one. */
-  private record Hit(long position, long code) {}
 
   private final Office office;
   private final Pulses pulses;
@@ -57,115 +54,69 @@ final class ListedStrings {
     this.at = at;
   }
 
-  ErasureList listOf(ErasedPlaces places) {
-    Reply.Fingerprints found = fingerprintsOf(places);
-    int[] byCode =
-        IntStream.range(0, found.codes().length)
-            .boxed()
-            .sorted(Comparator.comparingLong(row -> found.codes()[row]))
-            .mapToInt(row -> row)
-            .toArray();
-    long[] codes = pick(found.codes(), byCode);
-    Lineage history = office.catalog.lineage(dictionary);
-    return new ErasureList(
-        codes,
-        pick(found.fingerprints(), byCode),
-        history.resumptions().stream()
-            .filter(it -> it.retired() > 0)
-            .map(it -> new ErasureList.Retired(it.sizeBefore(), it.size()))
-            .toList(),
-        places.term(),
-        Arrays.stream(codes).filter(code -> history.importOf(code) != null).toArray());
+  /** In the order of the places. */
+  List<Reply.Printed> printsOf(int[] shards, long[] positions) {
+    Reply.Printed[] found = new Reply.Printed[positions.length];
+    ask(
+        shards,
+        rows -> new NodeRequest.Print(dictionary, at, pick(shards, rows), pick(positions, rows)),
+        (rows, answer) ->
+            IntStream.range(0, rows.length).forEach(i -> found[rows[i]] = answer.strings().get(i)));
+    return List.of(found);
   }
 
   /**
-   * Gives, for each of these lists, the places of its strings that this history has: under the same
-   * codes, or under ones that the list's history had retired. Each retired range is read only once.
+   * The strings above a position that the nodes would hide, as in {@link NodeRequest.FindErased}.
    */
-  Function<ErasureList, ErasedPlaces> placesOf(List<ErasureList> lists) {
-    ErasedValues erased = ErasedValues.NONE.plus(lists);
-    Lineage history = office.catalog.lineage(dictionary);
-    Map<Long, List<Hit>> byFingerprint = new HashMap<>();
-    long[] codes =
-        lists.stream().flatMapToLong(it -> Arrays.stream(it.codes())).sorted().distinct().toArray();
-    long[] listed = positionsOf(codes);
-    long[] codesOfListed = findAmong(listed, erased, byFingerprint);
-    Map<Long, Long> byCode = new HashMap<>();
-    IntStream.range(0, listed.length).forEach(row -> byCode.put(codesOfListed[row], listed[row]));
-    for (ErasureList.Retired range :
-        lists.stream().flatMap(it -> it.retired().stream()).distinct().toList()) {
-      long end = Math.min(range.upTo(), at.size());
-      // An imported string's position may be below its code.
-      Lineage.Import cut = history.importOf(range.after() + 1);
-      long first = positionAbove(history, cut == null ? range.after() : cut.sizeBefore());
-      while (first <= end) {
-        long[] some =
-            LongStream.iterate(first, it -> it <= end, it -> positionAbove(history, it))
-                .limit(CODES_AT_A_TIME)
-                .toArray();
-        findAmong(some, erased, byFingerprint);
-        first = positionAbove(history, some[some.length - 1]);
+  List<Reply.Printed> find(long after, long[] lists, ValueKind kind) {
+    long[] reached = new long[office.catalog.topology().layout(dictionary).spec().shards()];
+    Arrays.fill(reached, after);
+    Queue<Reply.Printed> hits = new ConcurrentLinkedQueue<>();
+    while (true) {
+      int[] shards =
+          IntStream.range(0, reached.length).filter(it -> reached[it] < at.size()).toArray();
+      if (shards.length == 0) {
+        return List.copyOf(hits);
       }
+      ask(
+          shards,
+          rows ->
+              new NodeRequest.FindErased(
+                  dictionary,
+                  at,
+                  pick(shards, rows),
+                  pick(reached, pick(shards, rows)),
+                  lists,
+                  kind),
+          (rows, answer) -> {
+            hits.addAll(answer.strings());
+            put(answer.reached(), pick(shards, rows), reached);
+          });
     }
-    return list -> placesAmong(byFingerprint, byCode, history, list);
   }
 
-  private ErasedPlaces placesAmong(
-      Map<Long, List<Hit>> byFingerprint,
-      Map<Long, Long> byCode,
-      Lineage history,
-      ErasureList list) {
-    ErasedValues own = ErasedValues.NONE.plus(List.of(list));
-    LongStream spelledAlike =
-        Arrays.stream(list.fingerprints())
-            .mapToObj(it -> byFingerprint.getOrDefault(it, List.of()))
-            .flatMap(List::stream)
-            .filter(it -> own.mayHave(it.code))
-            .mapToLong(Hit::position);
-    LongStream imported =
-        Arrays.stream(list.codes())
-            .filter(code -> own.hasInAnySpelling(code, history))
-            .map(code -> byCode.getOrDefault(code, Codes.NONE))
-            .filter(position -> position != Codes.NONE);
-    long[] positions = LongStream.concat(spelledAlike, imported).sorted().distinct().toArray();
-    return new ErasedPlaces(shardsOf(positions, false), positions).withTerm(list.term());
-  }
-
-  /** The next one that has a string, or is beyond the head. An import's gaps can be vast. */
-  private static long positionAbove(Lineage history, long position) {
-    long next = history.firstInUseAbove(position);
-    for (Lineage.Import it = history.importOf(next);
-        it != null && next > it.sizeBefore() + it.count();
-        it = history.importOf(next)) {
-      next = history.firstInUseAbove(it.size());
-    }
-    return next;
-  }
-
-  /** Adds to the hits, and returns the code at each position. */
-  private long[] findAmong(long[] positions, ErasedValues erased, Map<Long, List<Hit>> hits) {
-    Reply.Fingerprints found =
-        fingerprintsOf(new ErasedPlaces(shardsOf(positions, false), positions));
-    long[] fingerprints = found.fingerprints();
-    for (int row = 0; row < positions.length; row++) {
-      if (erased.has(fingerprints[row])) {
-        hits.computeIfAbsent(fingerprints[row], _ -> new ArrayList<>(1))
-            .add(new Hit(positions[row], found.codes()[row]));
-      }
-    }
-    return found.codes();
+  static ErasedPlaces placesOf(Collection<Reply.Printed> strings) {
+    SortedMap<Long, Integer> shards = new TreeMap<>();
+    strings.forEach(it -> shards.put(it.position(), it.shard()));
+    return new ErasedPlaces(
+        shards.values().stream().mapToInt(shard -> shard).toArray(),
+        shards.keySet().stream().mapToLong(position -> position).toArray());
   }
 
   /** In rising order, of those rising codes that are in use. */
-  private long[] positionsOf(long[] codes) {
+  long[] positionsOf(long[] codes) {
     Lineage history = office.catalog.lineage(dictionary);
     long firstCode = office.catalog.topology().layout(dictionary).spec().firstCode();
     long[] given =
         Arrays.stream(codes)
             .filter(code -> code >= firstCode && code <= at.size() && !history.isRetired(code))
             .toArray();
-    long[] imported = Arrays.stream(given).filter(code -> history.importOf(code) != null).toArray();
-    int[] shards = shardsOf(imported, true);
+    long[] inImports =
+        Arrays.stream(given).filter(code -> history.importOf(code) != null).toArray();
+    int[] listing = shardsOf(inImports, true);
+    int[] listed = IntStream.range(0, listing.length).filter(row -> listing[row] >= 0).toArray();
+    long[] imported = pick(inImports, listed);
+    int[] shards = pick(listing, listed);
     long[] found = new long[imported.length];
     ask(
         shards,
@@ -183,6 +134,7 @@ final class ListedStrings {
 
   /**
    * The shards that hold rising positions or, {@code byListing}, whose labels list imported codes.
+   * A code in an import's last gap may be in no listing, and gets -1.
    */
   private int[] shardsOf(long[] keys, boolean byListing) {
     Facts facts = new Facts(office.catalog);
@@ -202,6 +154,9 @@ final class ListedStrings {
           shards[row++] = version.shards()[i];
         }
       }
+      while (byListing && row < keys.length && keys[row] <= version.version().size()) {
+        shards[row++] = -1;
+      }
       if (row < keys.length && keys[row] <= version.version().size()) {
         throw PermacodeException.damaged(
             "Code %d is in no shard of its version.".formatted(keys[row]));
@@ -210,7 +165,11 @@ final class ListedStrings {
     return shards;
   }
 
-  private Reply.Fingerprints fingerprintsOf(ErasedPlaces places) {
+  ErasedPlaces placesOf(long[] positions) {
+    return new ErasedPlaces(shardsOf(positions, false), positions);
+  }
+
+  Reply.Fingerprints fingerprintsOf(ErasedPlaces places) {
     long[] codes = new long[places.positions().length];
     long[] fingerprints = new long[codes.length];
     ask(
@@ -293,7 +252,7 @@ final class ListedStrings {
     return Arrays.stream(rows).map(row -> all[row]).toArray();
   }
 
-  private static long[] pick(long[] all, int[] rows) {
+  static long[] pick(long[] all, int[] rows) {
     return Arrays.stream(rows).mapToLong(row -> all[row]).toArray();
   }
 

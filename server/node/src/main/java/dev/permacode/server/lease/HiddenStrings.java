@@ -13,32 +13,42 @@ import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.records.ErasureList;
 import dev.permacode.records.Frame;
+import dev.permacode.server.legacy.ErasedFingerprints;
 import dev.permacode.server.witness.ErasedValues;
 import dev.permacode.server.witness.ErasureFiles;
 import dev.permacode.storage.Erased;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The strings that one dictionary's erasure lists name, while this node's history lacks those
- * lists. They are hidden in each answer, and their bytes stay until the leader commits the lists.
+ * The erased values that one dictionary's files have no tombstone for: those of the lists that this
+ * node's history lacks, and those that it awaits. They are hidden in each answer, and their bytes
+ * stay until the leader has found them and committed their places.
  */
 public final class HiddenStrings {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration ASK_THE_LEADER_AFTER = Duration.ofMillis(500);
 
-  private record Merged(Set<Long> ids, ErasedValues values) {
-    static final Merged NONE = new Merged(Set.of(), ErasedValues.NONE);
+  private record Merged(Set<Long> ids, ErasedValues values, ErasedFingerprints earlier) {
+    static final Merged NONE = new Merged(Set.of(), ErasedValues.NONE, ErasedFingerprints.NONE);
+  }
+
+  /** What a node's own history says of the values to hide. */
+  public record Own(Lineage history, ValueKind kind, ErasedValues awaited) {}
+
+  /** Tells a string, which has this code, from all others. */
+  public interface Test {
+    boolean hits(Strings strings, int row, long code);
   }
 
   private final Scheduler scheduler;
@@ -65,43 +75,47 @@ public final class HiddenStrings {
     this.patience = new Deadline(scheduler, PATIENCE);
   }
 
-  /**
-   * The blocks that answer the decode, without the strings of these lists. Refuses if one of those
-   * can't be read.
-   */
+  /** For the values of these lists, and the awaited ones. Refuses if a list can't be read. */
+  public Test testOf(List<Long> lists, Own own) {
+    Merged listed = lists.isEmpty() ? Merged.NONE : including(lists);
+    return (strings, row, code) ->
+        own.awaited.has(hash, strings, row, code, own.kind)
+            || listed.values.has(hash, strings, row, code, own.kind)
+            || listed.earlier.hits(code, () -> hash.fingerprint(strings, row), own.history);
+  }
+
+  /** The blocks that answer the decode, without the strings that {@link #testOf} hits. */
   public List<byte[]> hide(
-      List<Long> lists, Lineage history, NodeRequest.Decode decode, List<byte[]> blocks) {
+      List<Long> lists, Own own, NodeRequest.Decode decode, List<byte[]> blocks) {
     if (lists.isEmpty()) {
       merged = Merged.NONE;
-      return blocks;
+      if (own.awaited.isEmpty()) {
+        return blocks;
+      }
     }
-    ErasedValues hidden = including(lists).values();
+    Test hidden = testOf(lists, own);
     long[] positions = PackedCodes.unpack(decode.codes(), decode.count());
     List<byte[]> shown = new ArrayList<>();
     int first = 0;
     for (byte[] block : blocks) {
       Strings strings = PackedBlock.unpack(block);
-      shown.add(
-          without(hidden, history, strings, positions, first).map(Packer::pack).orElse(block));
+      shown.add(without(hidden, strings, positions, first).map(Packer::pack).orElse(block));
       first += strings.count();
     }
     return shown;
   }
 
   /** Empty if it has none of them. */
-  private Optional<Strings> without(
-      ErasedValues hidden, Lineage history, Strings strings, long[] positions, int first) {
-    IntPredicate isHidden =
-        row -> {
-          long code = strings.label(row).codeAt(positions[first + row]);
-          return !strings.isErased(row)
-              && hidden.mayHave(code)
-              && (hidden.hasInAnySpelling(code, history)
-                  || hidden.has(hash.fingerprint(strings, row)));
-        };
-    return IntStream.range(0, strings.count()).anyMatch(isHidden)
-        ? Optional.of(Erased.blanked(strings, isHidden))
-        : Optional.empty();
+  private static Optional<Strings> without(
+      Test hidden, Strings strings, long[] positions, int first) {
+    BitSet rows = new BitSet();
+    for (int row = 0; row < strings.count(); row++) {
+      long code = strings.label(row).codeAt(positions[first + row]);
+      if (!strings.isErased(row) && hidden.hits(strings, row, code)) {
+        rows.set(row);
+      }
+    }
+    return rows.isEmpty() ? Optional.empty() : Optional.of(Erased.blanked(strings, rows::get));
   }
 
   /** To hide more lists than these is right too, since every copy hides every list. */
@@ -136,7 +150,12 @@ public final class HiddenStrings {
         new Merged(
             Stream.concat(before.ids().stream(), lists.stream())
                 .collect(Collectors.toUnmodifiableSet()),
-            before.values().plus(more));
+            before
+                .values()
+                .plus(
+                    ErasedValues.union(
+                        more.stream().map(it -> ErasedValues.of(hash, it)).toList())),
+            before.earlier().plus(more));
     return true;
   }
 

@@ -9,12 +9,15 @@ import dev.permacode.core.protocol.Lease;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.server.witness.ErasedValues;
 import dev.permacode.storage.Erased;
 import dev.permacode.storage.Grace;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -40,11 +43,12 @@ final class Erasures {
 
   private final Machine machine;
   private final Holdings holdings;
+  private final KeyedHash hash;
   private final Consumer<Lineage> history;
   private final Permits fetching;
   private final Permits stocktaking;
   private final AtomicLong heardOf = new AtomicLong();
-  private volatile Known known = new Known(0, Set.of(), Set.of());
+  private volatile Known known = new Known(0, Set.of(), Set.of(), ErasedValues.NONE);
   private volatile Optional<Holdings.PurgeOwed> owed = Optional.empty();
 
   /** The {@link Known#version} for which {@link #owed} was worked out, or -1 after a start. */
@@ -52,14 +56,15 @@ final class Erasures {
 
   /**
    * The files have been told of all that the versions up to this one erased in these shards. Those
-   * versions carry out these lists.
+   * versions carry out these lists, and await these values.
    */
-  private record Known(long version, Set<Integer> shards, Set<Long> lists) {}
+  private record Known(long version, Set<Integer> shards, Set<Long> lists, ErasedValues awaited) {}
 
   /** {@code history} hears which history they are of, and throws if it is not this node's. */
   Erasures(Machine machine, Holdings holdings, Consumer<Lineage> history) {
     this.machine = machine;
     this.holdings = holdings;
+    this.hash = holdings.spec().hash();
     this.history = history;
     this.fetching = new Permits(machine.scheduler(), 1);
     this.stocktaking = new Permits(machine.scheduler(), 1);
@@ -119,29 +124,38 @@ final class Erasures {
     return Arrays.stream(lease.lists()).boxed().filter(id -> !own.contains(id)).toList();
   }
 
+  /** The erased values that a load may have brought since, and that then have no tombstone yet. */
+  ErasedValues awaited() {
+    return known.awaited;
+  }
+
   private void fetch(long version) {
     Set<Integer> shards = holdings.shardsEverHere();
     int[] numbers = shards.stream().mapToInt(shard -> shard).sorted().toArray();
     Set<Long> lists = new HashSet<>(known.lists);
-    if (holdings.erased().hasChanged()) {
-      AtomicReference<Erased> all = new AtomicReference<>(Erased.NONE);
-      list(0, version, numbers, lists, some -> all.set(plus(all.get(), some)));
+    boolean hasChanged = holdings.erased().hasChanged();
+    long after = !hasChanged && shards.equals(known.shards) ? known.version : 0;
+    List<ErasedValues> awaited = new ArrayList<>();
+    AtomicReference<Erased> all = new AtomicReference<>(Erased.NONE);
+    list(
+        after,
+        version,
+        numbers,
+        some -> {
+          Arrays.stream(some.lists()).forEach(lists::add);
+          some.awaited().forEach(it -> awaited.add(ErasedValues.of(hash, it)));
+          if (hasChanged) {
+            all.set(plus(all.get(), some));
+          } else if (!some.erasures().isEmpty()) {
+            holdings.replaceErased(plus(holdings.erased(), some));
+          }
+        });
+    if (hasChanged) {
       holdings.replaceErased(all.get());
       LOG.log(Level.WARNING, "The list of erased codes had changed. Test this machine's memory.");
-    } else {
-      long after = shards.equals(known.shards) ? known.version : 0;
-      list(
-          after,
-          version,
-          numbers,
-          lists,
-          some -> {
-            if (!some.erasures().isEmpty()) {
-              holdings.replaceErased(plus(holdings.erased(), some));
-            }
-          });
     }
-    known = new Known(version, shards, lists);
+    ErasedValues earlier = after == 0 ? ErasedValues.NONE : known.awaited;
+    known = new Known(version, shards, lists, earlier.plus(ErasedValues.union(awaited)));
   }
 
   /** Each addition copies the list, so the erasures whose time is over are added together. */
@@ -225,8 +239,7 @@ final class Erasures {
     return owed.filter(it -> it.grace().hasStarted(now)).isPresent();
   }
 
-  private void list(
-      long after, long upTo, int[] shards, Set<Long> lists, Consumer<Reply.Erased> pages) {
+  private void list(long after, long upTo, int[] shards, Consumer<Reply.Erased> pages) {
     for (long reached = after; reached < upTo; ) {
       Reply.Erased some =
           machine
@@ -234,7 +247,6 @@ final class Erasures {
               .ask(new CatalogRequest.ListErased(holdings.spec().id(), reached, upTo, shards));
       history.accept(some.lineage());
       pages.accept(some);
-      Arrays.stream(some.lists()).forEach(lists::add);
       reached = some.lineage().head().version();
     }
   }

@@ -10,6 +10,8 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Prints;
+import dev.permacode.server.lease.HiddenStrings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
@@ -21,6 +23,12 @@ import java.util.List;
 final class ReplicaLookups {
   /** Bounds the reply: a few bytes can stand for a whole block of equal strings. */
   private static final int MAX_STRINGS_TO_ENCODE = 1 << 22;
+
+  /** One answer to a search reads about this much, so that it comes well within its time. */
+  private static final long BYTES_OF_A_SEARCH = 32 << 20;
+
+  private static final long BYTES_FOR_A_STRING = 128;
+  private static final int STRINGS_AT_A_TIME = 2048;
 
   /** Gives a shard's chain only if it is whole through the version (R4). */
   interface Proof {
@@ -123,20 +131,83 @@ final class ReplicaLookups {
 
   Reply.Fingerprints fingerprint(NodeRequest.Fingerprint wanted) {
     long[] positions = wanted.positions();
-    Chain[] chains = chainsOf(wanted.shards(), positions, wanted.at());
     long[] codes = new long[positions.length];
     long[] fingerprints = new long[positions.length];
+    readEach(
+        chainsOf(wanted.shards(), positions, wanted.at()),
+        positions,
+        (index, strings, row, code) -> {
+          codes[index] = code;
+          fingerprints[index] = hash.fingerprint(strings, row);
+        });
+    return new Reply.Fingerprints(codes, fingerprints);
+  }
+
+  Reply.Found print(NodeRequest.Print wanted) {
+    long[] positions = wanted.positions();
+    List<Reply.Printed> all = new ArrayList<>();
+    readEach(
+        chainsOf(wanted.shards(), positions, wanted.at()),
+        positions,
+        (index, strings, row, code) ->
+            all.add(
+                new Reply.Printed(
+                    wanted.shards()[index],
+                    positions[index],
+                    code,
+                    Prints.of(hash, strings, row).toBytes())));
+    return new Reply.Found(all, new long[0]);
+  }
+
+  /** {@code chains} has each of the search's shards. */
+  Reply.Found find(NodeRequest.FindErased search, Chain[] chains, HiddenStrings.Test test) {
+    List<Reply.Printed> hits = new ArrayList<>();
+    long[] reached = search.after().clone();
+    long size = search.at().size();
+    boolean wantsTombstones = search.lists().length > 0;
+    long bytesLeft = BYTES_OF_A_SEARCH;
+    for (int i = 0; i < chains.length; i++) {
+      int shard = search.shards()[i];
+      while (reached[i] < size && bytesLeft > 0) {
+        long[] positions = chains[i].codesBetween(reached[i], size, STRINGS_AT_A_TIME);
+        Chain[] same = new Chain[positions.length];
+        Arrays.fill(same, chains[i]);
+        long bytes =
+            readEach(
+                same,
+                positions,
+                (index, strings, row, code) -> {
+                  if ((wantsTombstones || !strings.isErased(row))
+                      && test.hits(strings, row, code)) {
+                    byte[] prints = Prints.of(hash, strings, row).toBytes();
+                    hits.add(new Reply.Printed(shard, positions[index], code, prints));
+                  }
+                });
+        bytesLeft -= bytes + BYTES_FOR_A_STRING * positions.length;
+        reached[i] = positions.length < STRINGS_AT_A_TIME ? size : positions[positions.length - 1];
+      }
+    }
+    return new Reply.Found(hits, reached);
+  }
+
+  private interface Reader {
+    void take(int index, Strings strings, int row, long code);
+  }
+
+  /** Hands over each position's string as it is stored, and returns how many bytes they have. */
+  private long readEach(Chain[] chains, long[] positions, Reader reader) {
+    long bytes = 0;
     for (int done = 0; done < positions.length; ) {
       Strings some =
           holdings.readStored(
               Arrays.copyOfRange(chains, done, chains.length),
               Arrays.copyOfRange(positions, done, positions.length));
       for (int row = 0; row < some.count(); row++, done++) {
-        codes[done] = some.label(row).codeAt(positions[done]);
-        fingerprints[done] = hash.fingerprint(some, row);
+        reader.take(done, some, row, some.label(row).codeAt(positions[done]));
       }
+      bytes += some.totalBytes();
     }
-    return new Reply.Fingerprints(codes, fingerprints);
+    return bytes;
   }
 
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {

@@ -179,7 +179,11 @@ final class Replicas implements AutoCloseable {
     long spare =
         reserve.measure(freeBytes, stored, allOpen().stream().anyMatch(Replica::isReceiving));
     diskFull = spare < 0;
-    long erasedBytes = holdings().stream().mapToLong(each -> each.erased().heapBytes()).sum();
+    long erasedBytes =
+        holdings().stream().mapToLong(each -> each.erased().heapBytes()).sum()
+            + allOpen().stream()
+                .mapToLong(it -> it.shards.history.erasures.awaited().heapBytes())
+                .sum();
     space =
         new Reply.Space(
             Math.max(0, spare),

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.RepairWriter;
 import dev.permacode.storage.ShardHolding;
@@ -65,6 +66,8 @@ final class ShardHistory {
   /** The history that every chain here is part of. It only ever grows. */
   private volatile Lineage lineage;
 
+  private volatile Reply.KindAsOf kind = new Reply.KindAsOf(ValueKind.BYTES, 0);
+
   ShardHistory(Machine machine, Holdings holdings) {
     DictionarySpec spec = holdings.spec();
     this.machine = machine;
@@ -97,7 +100,17 @@ final class ShardHistory {
     return lineage;
   }
 
+  /** The dictionary's, as of the newest version that this node has read, or a later one. */
+  ValueKind kind() {
+    return kind.kind();
+  }
+
+  private synchronized void note(Reply.KindAsOf told) {
+    kind = told.version() >= kind.version() ? told : kind;
+  }
+
   private List<Change> learn(Reply.Changes answer) {
+    answer.kind().ifPresent(this::note);
     learn(answer.lineage(), answer.lastErasure());
     return answer.changes();
   }
@@ -120,6 +133,7 @@ final class ShardHistory {
     int[] numbers = shards.stream().mapToInt(ShardHolding::shard).toArray();
     Reply.ShardDigests told =
         machine.membership().ask(new CatalogRequest.DigestsAtHead(dictionary, version, numbers));
+    note(told.kind());
     learn(told.lineage(), told.lastErasure());
     machine.seenVersions().saw(dictionary, told.lineage().head());
     return told;

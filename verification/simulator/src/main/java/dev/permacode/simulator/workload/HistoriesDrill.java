@@ -20,7 +20,6 @@ import dev.permacode.core.protocol.DictionaryInfo;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
-import dev.permacode.server.witness.ErasedValues;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Coverage;
@@ -32,7 +31,6 @@ import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.store.Location;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -540,27 +538,8 @@ public final class HistoriesDrill {
         }
         throw failure;
       }
-      checkListed(dictionary, latest, code);
       erasure.awaitHidden();
       told.noteErased(info, code);
-    }
-  }
-
-  /**
-   * A lost history may have had the value under any retired code. Chance would seldom restore just
-   * such a backup, so this looks at the witness's lists.
-   */
-  private void checkListed(Dictionary dictionary, Snapshot version, long erased) {
-    long origin = dictionary.topology().layout(dictionary.id()).spec().origin();
-    ErasedValues listed =
-        ErasedValues.NONE.plus(
-            cluster.witness.listsOf(origin).stream()
-                .filter(list -> Arrays.binarySearch(list.codes(), erased) >= 0)
-                .toList());
-    for (long code = version.firstCode(); code <= version.size(); code++) {
-      Recollection.require(
-          version.holds(code) || listed.mayHave(code),
-          "no list that erases code %d reaches the retired code %d".formatted(erased, code));
     }
   }
 

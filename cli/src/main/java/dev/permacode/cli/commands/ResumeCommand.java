@@ -158,7 +158,7 @@ final class ResumeCommand extends ClientCommand {
                 .formatted(report.version(), report.retired(), report.size());
     if (report.retired() > 0) {
       codes +=
-          " If you load the lost values again, any that were erased come back under new codes, so then repeat the erasures.";
+          " Lost values that were erased stay so when you load them again, unless the witness was lost too or they were erased before format 7: then repeat the erasures.";
     }
     return (report.held()
             ? "%1$s is not stopped, but its loads are still held after an import or a restore. %2$s Once it has every code that is in use, run 'permacode resume %1$s'."

@@ -210,7 +210,7 @@ class ImportAndEraseTest {
 
     CompletableFuture<?> more =
         small.finish(client.start(_ -> ids.latest().erase(new Codes(new long[] {70_000}))));
-    assertThat(client.call(_ -> ids.latest().erase(many)).version()).isEqualTo(2);
+    assertThat(client.call(_ -> ids.latest().erase(many)).version()).isEqualTo(3);
     return more;
   }
 

@@ -112,14 +112,6 @@ public final class SimWitness {
     keepsListsOf = origins;
   }
 
-  public List<ErasureList> listsOf(long origin) {
-    String start = "%s%016x-".formatted(LISTS, origin);
-    return files.entrySet().stream()
-        .filter(it -> it.getKey().startsWith(start) && it.getKey().endsWith(".erased"))
-        .map(it -> Frame.decode(ErasureList.class, it.getValue(), it.getKey()))
-        .toList();
-  }
-
   private boolean isKeptList(String name) {
     int start = LISTS.length();
     return name.startsWith(LISTS)

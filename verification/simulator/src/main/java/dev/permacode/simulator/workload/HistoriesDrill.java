@@ -41,6 +41,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -136,7 +137,7 @@ public final class HistoriesDrill {
     String name = NAMES.getFirst();
     takeSnapshot();
     awaitEnd(start(client -> add(client, name)));
-    take(name, Step.LOAD, Step.BACK_UP, Step.LOAD);
+    take(name, Step.LOAD, Step.BACK_UP, Step.LOAD, Step.ERASE);
     if (backups.isEmpty()) {
       return;
     }
@@ -490,8 +491,30 @@ public final class HistoriesDrill {
   }
 
   private void load(Permacode client, DictionaryInfo info) {
+    load(client, info, "value-" + ++serial);
+    loadALostValue(client, info);
+  }
+
+  /** As when a lost hour is loaded again. An erased value must stay so under its new code. */
+  private void loadALostValue(Permacode client, DictionaryInfo info) {
+    boolean isErased = !chance.oneIn(3);
+    List<String> values = told.valuesOf(info, isErased);
+    Codes held = client.dictionary(info.name()).latest().find(Strings.of(values));
+    List<String> lost =
+        IntStream.range(0, values.size())
+            .filter(row -> !held.has(row))
+            .mapToObj(values::get)
+            .toList();
+    if (!lost.isEmpty()) {
+      String value = chance.pick(lost);
+      told.noteLoadingAgain(info, value);
+      load(client, info, value);
+      coverage.reachIf(isErased, Case.ERASED_VALUE_LOADED_UNDER_A_NEW_CODE);
+    }
+  }
+
+  private void load(Permacode client, DictionaryInfo info, String value) {
     Dictionary dictionary = client.dictionary(info.name());
-    String value = "value-" + ++serial;
     long code = dictionary.load(Strings.of(List.of(value))).codes().get(0);
     cluster.world.log("operator", () -> "gets code " + code);
     Snapshot latest = dictionary.latest();
@@ -528,18 +551,19 @@ public final class HistoriesDrill {
     Snapshot latest = dictionary.latest();
     long index = chance.below((int) Math.max(1, latest.count()));
     for (long code : latest.codes(index, index + 1).toArray()) {
-      boolean wasInDoubt = told.beginErasing(info, code);
+      Codes one = new Codes(new long[] {code});
+      Recollection.Erasing erasing = told.new Erasing(info, code, latest.decode(one).text(0));
       Erasure erasure;
       try {
-        erasure = latest.erase(new Codes(new long[] {code}));
+        erasure = latest.erase(one);
       } catch (PermacodeException failure) {
-        if (failure.kind() != Kind.OUTCOME_UNKNOWN && !wasInDoubt) {
-          told.noteErasureRefused(info, code);
+        if (failure.kind() != Kind.OUTCOME_UNKNOWN) {
+          erasing.noteRefused();
         }
         throw failure;
       }
       erasure.awaitHidden();
-      told.noteErased(info, code);
+      erasing.noteDone();
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,16 @@ final class Recollection {
 
   private record Place(String owner, long code) {}
 
+  private record Value(String identity, String text) {}
+
   private final Map<Place, String> byIdentity = new LinkedHashMap<>();
   private final Map<Place, String> byName = new LinkedHashMap<>();
   private final Map<String, Set<String>> nulls = new HashMap<>();
   private final Set<Place> erased = new LinkedHashSet<>();
   private final Set<Place> mayBeErased = new HashSet<>();
+  private final Set<Value> erasedValues = new LinkedHashSet<>();
+  private final Set<Value> mayBeErasedValues = new HashSet<>();
+  private final Set<Value> loadedAgain = new HashSet<>();
   private final Set<Long> tookLoads = new HashSet<>();
 
   static void require(boolean holds, String otherwise) {
@@ -79,28 +85,74 @@ final class Recollection {
     byName.values().removeIf(dictionary.identity()::equals);
   }
 
-  void noteErased(DictionaryInfo dictionary, long code) {
-    erased.add(new Place(dictionary.identity(), code));
+  /** One erasure, from before it is asked for. */
+  final class Erasing {
+    private final Place place;
+    private final Optional<Value> value;
+    private final boolean placeWasInDoubt;
+    private final boolean valueWasInDoubt;
+
+    /** {@code text} is what the code decodes to. */
+    Erasing(DictionaryInfo dictionary, long code, @Nullable String text) {
+      place = new Place(dictionary.identity(), code);
+      value =
+          Optional.ofNullable(text)
+              .or(() -> Optional.ofNullable(byIdentity.get(place)))
+              .map(it -> new Value(place.owner(), it));
+      placeWasInDoubt = !mayBeErased.add(place);
+      valueWasInDoubt = value.filter(it -> !mayBeErasedValues.add(it)).isPresent();
+    }
+
+    void noteDone() {
+      erased.add(place);
+      value.ifPresent(erasedValues::add);
+    }
+
+    void noteRefused() {
+      if (!placeWasInDoubt) {
+        mayBeErased.remove(place);
+      }
+      value.filter(_ -> !valueWasInDoubt).ifPresent(mayBeErasedValues::remove);
+    }
   }
 
-  /** Returns whether it may have been erased before. */
-  boolean beginErasing(DictionaryInfo dictionary, long code) {
-    return !mayBeErased.add(new Place(dictionary.identity(), code));
+  /** Those that it has erased in any history, or else all that it was ever given. */
+  List<String> valuesOf(DictionaryInfo dictionary, boolean onlyErased) {
+    return (onlyErased
+            ? erasedValues.stream()
+            : byIdentity.entrySet().stream()
+                .map(it -> new Value(it.getKey().owner(), it.getValue())))
+        .filter(it -> it.identity().equals(dictionary.identity()))
+        .map(Value::text)
+        .toList();
   }
 
-  void noteErasureRefused(DictionaryInfo dictionary, long code) {
-    mayBeErased.remove(new Place(dictionary.identity(), code));
+  /** Before a load that may never be confirmed, of a value that had another code. */
+  void noteLoadingAgain(DictionaryInfo dictionary, String text) {
+    loadedAgain.add(new Value(dictionary.identity(), text));
+  }
+
+  /** A code that nobody was told of may be of any value that was loaded again. */
+  private boolean mayBeNull(Place place) {
+    String text = byIdentity.get(place);
+    return mayBeErased.contains(place)
+        || (text == null
+            ? loadedAgain.stream()
+                .anyMatch(
+                    it -> it.identity().equals(place.owner()) && mayBeErasedValues.contains(it))
+            : mayBeErasedValues.contains(new Value(place.owner(), text)));
   }
 
   /** Returns whether the code's value was erased. */
   boolean checkDecoded(DictionaryInfo dictionary, long code, @Nullable String value) {
     Place place = new Place(dictionary.identity(), code);
     require(
-        value != null || mayBeErased.contains(place),
+        value != null || mayBeNull(place),
         "code %d is null, though it was never erased".formatted(code));
     require(
-        value == null || !erased.contains(place),
-        "the erased code %d decodes to %s".formatted(code, value));
+        value == null
+            || !(erased.contains(place) || erasedValues.contains(new Value(place.owner(), value))),
+        "code %d decodes to the erased %s".formatted(code, value));
     require(
         value == null || value.equals(byIdentity.getOrDefault(place, value)),
         "code %d decodes to %s, and was given to another".formatted(code, value));

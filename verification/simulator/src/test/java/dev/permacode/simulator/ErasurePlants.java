@@ -21,7 +21,8 @@ final class ErasurePlants {
               new Edit(
                   VALUES,
                   "return seen.high() == print.high()",
-                  "return code == itsCode || seen.high() == print.high()")),
+                  "return code == itsCode || seen.high() == print.high()"),
+              new Edit(VALUES, "return isHinted &&", "return isListed || isHinted &&")),
           new Plant(
               "a list hits a value only under the code that it had",
               new Edit(

@@ -22,7 +22,6 @@ import dev.permacode.core.values.Ruling;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -265,17 +264,6 @@ public final class Snapshot {
     return mark.dictionary().equals(shardMap.spec.originalIdentity())
         && ((mark.version() <= version() && mark.mixesWith(mark()))
             || lineage.isResumedAfter(mark.size()));
-  }
-
-  /**
-   * For Permacode's own modules: the highest code before the first resume since that version which
-   * retired codes, or was of a restore. Higher ones may have been given in a history that is lost.
-   */
-  public OptionalLong highestCodeKeptSince(long version) {
-    return lineage.resumptions().stream()
-        .filter(it -> it.version() > version && (it.retired() > 0 || shardMap.spec.isRestored()))
-        .mapToLong(Lineage.Resumption::sizeBefore)
-        .findFirst();
   }
 
   /** 1, unless a test asked otherwise. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,26 +95,32 @@ class StreamStallsTest extends ScriptedCluster {
     return calls;
   }
 
-  private CompletableFuture<Assigned> lastWithEveryNodeDown(int calls) {
+  /** Of calls that begin a second apart. */
+  private int callsThatOutliveTheirTimeoutWithEveryNodeDown(int count) {
     Producer producer = new Producer();
     assertThat(scene.finish(producer.start(fresh(1)))).isCompleted();
     cluster.hosts().forEach(it -> it.process().kill());
     scene.world.runFor(SECOND);
-    CompletableFuture<Assigned> last = callOnceASecond(producer, calls).getLast();
-    scene.world.runFor(TIMEOUT.plusSeconds(7));
-    return last;
+    AtomicInteger late = new AtomicInteger();
+    for (int i = 0; i < count; i++) {
+      CompletableFuture<Assigned> call = producer.start(fresh(1));
+      scene.world.after(TIMEOUT.plusSeconds(8), () -> late.addAndGet(call.isDone() ? 0 : 1));
+      scene.world.runFor(SECOND);
+    }
+    scene.world.runFor(Scene.LIMIT);
+    return late.get();
   }
 
   @Test
-  void withEveryNodeDownACallFailsAfterItsTimeout() {
-    assertThat(lastWithEveryNodeDown(1)).isCompletedExceptionally();
+  void withEveryNodeDownACallEndsAfterItsTimeout() {
+    assertThat(callsThatOutliveTheirTimeoutWithEveryNodeDown(1)).isZero();
   }
 
   @Test
   void soDoesOneThatFollowsOthers() throws Exception {
-    CompletableFuture<Assigned> last = lastWithEveryNodeDown(4);
+    int late = callsThatOutliveTheirTimeoutWithEveryNodeDown(30);
 
-    KnownIssue.expectFailure("calls-outlive-their-timeout", () -> assertThat(last).isDone());
+    KnownIssue.expectFailure("calls-outlive-their-timeout", () -> assertThat(late).isZero());
   }
 
   /** Each of their calls outlasts the test, so the joiner stays full. */

@@ -220,8 +220,8 @@ class WitnessStallsTest extends OperatedCluster {
         "lists-of-erasures-are-read-slowly", () -> assertThat(decoded).isCompleted());
   }
 
-  private static boolean handsOverWhenAllWritesHang(Duration lastWriteTook) {
-    Scene own = new Scene(1, 3, 3, 1, 1 << 30, true);
+  private static boolean handsOverWhenAllWritesHang(long seed, Duration lastWriteTook) {
+    Scene own = new Scene(seed, 3, 3, 1, 1 << 30, true);
     own.world.allowLoggedErrors(true);
     AtomicReference<Duration> writeTakes = new AtomicReference<>(lastWriteTook);
     own.cluster.witness.watchRecords(
@@ -244,15 +244,15 @@ class WitnessStallsTest extends OperatedCluster {
 
   @Test
   void aLeaderStaysIfNoVoterCanWriteToTheWitness() {
-    assertThat(handsOverWhenAllWritesHang(Duration.ZERO)).isFalse();
+    assertThat(handsOverWhenAllWritesHang(1, Duration.ZERO)).isFalse();
   }
 
   @Test
   void alsoIfItsLastWriteWasSlow() throws Exception {
-    // It is a race, which about one time in six is lost.
+    // It is a race, which only some seeds lose.
     boolean handsOver =
         IntStream.range(0, 100)
-            .anyMatch(step -> handsOverWhenAllWritesHang(Duration.ofMillis(2500 - 15 * step)));
+            .anyMatch(seed -> handsOverWhenAllWritesHang(seed, Duration.ofSeconds(2)));
 
     KnownIssue.expectFailure("witness-outage-stops-reads", () -> assertThat(handsOver).isFalse());
   }

@@ -9,6 +9,7 @@ These are open. Independent testers (models) found them on real processes. Each 
 | Eight overlapping loads of 16 million new ids each into one shard end one to three nodes of 256m. | Each load that finds a rival builds an index of its staged strings on the heap (`RivalStrings`), up to 55 MB. |
 | One bad page in a slice of 64 million entries ends a node of 256m at every start. | `LostSlices` sorts it in 23,000 runs, and `SliceSorter.merge` opens all at once. |
 | 320 producers with a credential each end a joiner of 256m, with 1 MB of calls. | `Joiners` makes a joiner for each set of terms, with no limit. Each takes whole pages, and four threads. |
-| The `resume` of a restore that lacks two erasures of 250,000 values ends a leader of 384m. | `ErasureKeeper` closes a batch only after 2^18 values, and `ListedStrings` keeps each in two boxed maps. |
+
+A sixth was the `resume` of a restore that lacks two erasures of 250,000 values, which ended a leader of 384m. Since an erasure's version has at most 65,536 values, one run of those steps has passed on a node of 256m.
 
 **Test.** `StreamStallsTest.callsWithTermsOfTheirOwnOpenNoMoreLoadsThanFitTheJoinersBudget` is expected to fail, and counts the loads of the fifth. The others have none. Each takes gigabytes or minutes on real processes, and the simulator has no heap for each node.

@@ -7,5 +7,5 @@
   Readers pass over a run only if all of its notes are recorded there. A refused run that takes its notes back records itself in `done/`.
 - **Why that is safe:** A recorded note is as good as deleted, which it would have been anyway. A run that was ended and lives on writes notes of new names before it does anything, so it counts again.
 - **Not chosen:** Recording the ended runs in `done/`. One may still be alive, and readers would be let in halfway through its files. Giving such a run a new name would have changed who counts as earlier than whom.
-- **What is left:** A note that lands for the first time after the retry, from a run that was killed or could write nothing more, looks just like a run that has begun since. Readers wait for it until the command is run again.
+- **What is left:** A note that lands for the first time after the retry, from a run that was killed or could write nothing more, looks just like a run that has begun since. Readers wait for it until the command is run again. `LateNoteTest` is expected to fail.
 - **Test:** `NotesTest.theLateNotesOfARunThatWasMadeGoodStopNoReader` and the two after it. `OverlappingRunsTest` now brings back the notes of failed and killed runs too.

@@ -12,4 +12,4 @@
 
 **Test.** `LeaseNotesTest`.
 
-**What is left.** A folder that goes between that look and the write is still made again.
+**What is left.** A folder that goes between that look and the write is still made again. `VanishingWitnessTest` is expected to fail.

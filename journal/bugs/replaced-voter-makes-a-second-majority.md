@@ -64,8 +64,8 @@ The model keeps a voter's knowledge of runs through its restart, and has three v
 
 - **Most voters run twice.** The replacements are then a majority by themselves, and the originals all still answer their leader. That is a copy of the cluster, and [the promise](../../docs/promises.md#a-voter-that-is-replaced-and-runs-on) states it.
   `f77c00bd` had that limit only if every voter ran twice. To close it, no majority could go on after all of its voters had restarted, or every read would need the witness.
-- **If the old side has gone on, both processes may run on after the cut.** A tester (a model) showed that: `status` is clean, loads and reads go on, and `verify` fails. The leader's open connection still leads to the old process, so by our reading it never admits the replacement (`Admissions.requireStillAsking`). It would have to dial the name afresh, which `Transport` can't be asked to do.
-- **With the third voter down, the two processes can fence each other without end.** The same tester counted 232 fences in a minute, with no loads. Each fence sends the other run back to its gate, and nothing backs off. It ends when one of them stops or the third voter returns. `f77c00bd` stops there too.
+- **If the old side has gone on, both processes may run on after the cut.** A tester (a model) showed that: `status` is clean, loads and reads go on, and `verify` fails. The leader's open connection still leads to the old process, so by our reading it never admits the replacement (`Admissions.requireStillAsking`). It would have to dial the name afresh, which `Transport` can't be asked to do. `VoterStallsTest.oneOfAVotersTwoProcessesExitsAfterACut` is expected to fail.
+- **With the third voter down, the two processes can fence each other without end.** The same tester counted 232 fences in a minute, with no loads. Each fence sends the other run back to its gate, and nothing backs off. It ends when one of them stops or the third voter returns. `f77c00bd` stops there too. `VoterStallsTest.itsOldMachineGivesWay` is expected to fail.
 - **With a voter down, a slow witness slows "latest".** Each look is two requests. On busy cores the median was 91 ms with 30 ms a request, 1.15 s with 300 ms, and 4 to 6 s with 1 s. That was before a hung look got a second one beside it.
 - **A new voter knows no runs yet,** as in `f77c00bd`. So a replaced process that outlives a change of voters could count there. That was reasoned out, and no storm has it. Reads and codes don't rest on it.
 - **The side that is left behind can commit what it can't confirm.** If a node has heard of that, loads stop until `resume`, as after a restore.

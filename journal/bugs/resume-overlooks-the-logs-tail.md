@@ -18,7 +18,7 @@ We started both copies at new addresses, where the nodes are not asked before th
 
 - **Wrong guesses:** That the rig's copy was not of one moment, or that the version was on a minority of logs. Both versions were committed in the log. Their writers heard so only after the thaw.
 - **Meanwhile:** Start the missing voter on its own folder. If that is gone, run `resume DICT --after` the code in the message, and then `resume --nothing-lost` for the rest. By our reading the first brings a leader, which applies the tail and checks the code again. We have not run that.
-- **Test:** None expects it. The check in `ColdStarts` is right and stays as it is, so a trial fails whenever its freeze falls in that gap.
+- **Test:** None expects it. A scripted test with three voters, on disks copied as a load reached the witness, did not show it. The check in `ColdStarts` is right and stays as it is, so a trial fails whenever its freeze falls in that gap.
 
 | Option | Verdict |
 |---|---|

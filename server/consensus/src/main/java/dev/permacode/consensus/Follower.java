@@ -31,6 +31,7 @@ final class Follower {
   private long savedCommit;
   private boolean refused;
   private boolean cannotCall;
+  private boolean isAhead;
   private long heardAtNanos;
 
   Follower(Leadership leadership, Peer peer) {
@@ -55,6 +56,11 @@ final class Follower {
   /** The last round of heartbeats that it answered. */
   long round() {
     return round;
+  }
+
+  /** By its answer to that round. */
+  boolean isAhead() {
+    return isAhead;
   }
 
   Duration silence() {
@@ -97,6 +103,7 @@ final class Follower {
       refused = reply.filter(this::counts).isEmpty();
       if (reply.isPresent() && heed(reply.get()) && voter.holdsCommittedOf(reply.get())) {
         savedCommit = pulseRound >= round ? reply.get().index() : savedCommit;
+        isAhead = pulseRound >= round ? reply.get().isAhead() : isAhead;
         cannotCall = reply.get().cannotCall();
         round = Math.max(round, pulseRound);
       }

@@ -169,7 +169,11 @@ final class Heartbeats {
               && leadership.followers().stream().allMatch(it -> it.round() == number - 1));
       pulse =
           new Request.Pulse(
-              leadership.term, voter.committed(), voter.isResting(), voter.log.recorded());
+              leadership.term,
+              voter.committed(),
+              voter.isResting(),
+              voter.log.recorded(),
+              voter.runs.allWithOwn());
     }
     for (Follower follower : leadership.followers()) {
       Deque<Unanswered> open = unanswered.computeIfAbsent(follower.id, _ -> new ArrayDeque<>());
@@ -197,6 +201,8 @@ final class Heartbeats {
 
   void releaseBarriers() {
     List<Barrier> passed = new ArrayList<>();
+    List<Barrier> called = new ArrayList<>();
+    boolean isNoneAhead;
     synchronized (voter) {
       while (!barriers.isEmpty()
           && isConfirmed(barriers.element().round())
@@ -204,10 +210,12 @@ final class Heartbeats {
         passed.add(barriers.remove());
       }
       while (!rollCalls.isEmpty() && isOver(rollCalls.element())) {
-        passed.add(rollCalls.remove());
+        called.add(rollCalls.remove());
       }
+      isNoneAhead = !voter.isAhead() && leadership.hasAll(it -> !it.isAhead());
     }
     passed.forEach(barrier -> barrier.passed().complete(true));
+    called.forEach(rollCall -> rollCall.passed().complete(isNoneAhead));
   }
 
   private boolean isOver(Barrier rollCall) {

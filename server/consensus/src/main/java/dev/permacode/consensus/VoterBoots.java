@@ -96,8 +96,25 @@ final class VoterBoots {
     }
   }
 
-  private List<Fence.Run> withOwn() {
+  /**
+   * A new voter has passed no gate, so it takes the runs from its leader. It waits until it has a
+   * seat, since only from then on does every restarted voter come to it.
+   */
+  void learnFromTheLeader(List<Run> told) {
+    if (voter.log.roster().names(voter.id())) {
+      told.stream()
+          .filter(it -> runOf(it.peer).isEmpty())
+          .forEach(it -> note(it.peer, it.boot, true));
+    }
+  }
+
+  List<Run> allWithOwn() {
     return Stream.concat(all().stream(), Stream.of(new Run(voter.peer(), voter.boot(), false)))
+        .toList();
+  }
+
+  private List<Fence.Run> withOwn() {
+    return allWithOwn().stream()
         .map(it -> new Fence.Run(it.peer.id(), it.boot, StoredAddress.of(it.peer.address())))
         .toList();
   }

@@ -107,6 +107,10 @@ final class FencePlants {
               new Edit(ROUND, "|| standing.isLostTakeover(seen)", ""),
               new Edit("server.leader.WitnessKeeper", "round.floorOf(spec)", "0")),
           new Plant(
+              "a new voter knows no runs",
+              "log NewVoterTest itMakesNoMajorityWithAProcessThatWasReplacedBeforeItCame",
+              new Edit("consensus.Voter", "runs.learnFromTheLeader(pulse.runs());", "")),
+          new Plant(
               "a resume passes over an owner that can't be read",
               "test RivalsTest norIsADamagedOneEvenByALeaderThatNeverReadIt",
               new Edit(CLAIMS, "|| witness.owners().mayHaveOwned(cluster, origin, turn)", "")),

@@ -43,6 +43,28 @@ final class WitnessPlants {
               new Edit(LEADER, "witness.requireRecordOf(dictionary, head);", ""),
               new Edit(LEADER, "witness.requireFitToRead(dictionary, head);", "")),
           new Plant(
+              "a write that the leader has only read is taken not to have landed",
+              "test ShownVersionsTest aLeaderThatReadsAWriteInTheWitnessCallsNoEarlierVersionTheLatest",
+              new Edit("server.leader.Succession", "return furthestRead.get();", "return 0;")),
+          new Plant(
+              "a voter keeps quiet about a version that it has shown",
+              "test ShownVersionsTest norDoesOneThatHearsEveryVoterInstead",
+              new Edit(
+                  "server.CatalogService",
+                  "shownAhead.add(request.dictionary(), request.to());",
+                  "")),
+          new Plant(
+              "a restart forgets that a voter may have shown a version",
+              "test ShownVersionsTest evenIfThatVoterHasRestartedSince",
+              new Edit("server.witness.ShownAhead", "|| !beforeTheStart.isEmpty()", "")),
+          new Plant(
+              "a voter shows its old catalog before it has read the witness",
+              "test ShownVersionsTest aRestartedVoterWhoseFellowsAreGoneShowsNoVersionThatWasGivenUp",
+              new Edit(
+                  "server.witness.WitnessWatch",
+                  "overruled.stream().allMatch(",
+                  "overruled.stream().anyMatch(")),
+          new Plant(
               "a restore's record stands in for its head",
               "test EndOfARestoreTest theLatestIsNotTheEmptyVersion",
               new Edit(KEEPER, "!it.isFreshRestore()", "true")),

@@ -36,6 +36,7 @@ final class Succession {
   private final Deadline overdue;
   private final List<CompletableFuture<?>> looks = new ArrayList<>();
   private final AtomicLong lastClearLook = new AtomicLong();
+  private final AtomicLong furthestRead = new AtomicLong();
   private CompletableFuture<?> newestLook = CompletableFuture.completedFuture(true);
   private long looksBegun;
 
@@ -47,8 +48,12 @@ final class Succession {
     this.news = new Signal(office.scheduler);
   }
 
-  /** Returns once the local catalog has every change that anyone was told of before the call. */
-  void ruleOut() {
+  /**
+   * Returns once the local catalog has every change that anyone was told of before the call. The
+   * result bounds the position of any record by which a voter has shown a version that the catalog
+   * had not noted. It is 0 if none has.
+   */
+  long ruleOut() {
     // A look that is under way may have begun before a successor's fence.
     long firstLook = looksBegun() + 1;
     CompletableFuture<Boolean> byAll = office.consensus.rollCall();
@@ -57,9 +62,10 @@ final class Succession {
       if (!office.scheduler.await(byAll, HEAD_START)) {
         awaitEither(byAll, firstLook);
       }
-      if (lastClearLook.get() < firstLook) {
-        office.scheduler.join(byAll);
+      if (lastClearLook.get() >= firstLook) {
+        return furthestRead.get();
       }
+      return office.scheduler.join(byAll) ? 0 : Long.MAX_VALUE;
     } finally {
       byAll.cancel(false);
     }
@@ -100,6 +106,7 @@ final class Succession {
   private boolean look(long number) {
     Optional<Register.Mark> mark = read();
     if (mark.filter(it -> it.term() <= term).isPresent()) {
+      furthestRead.accumulateAndGet(mark.get().at().index(), Math::max);
       lastClearLook.accumulateAndGet(number, Math::max);
     } else {
       mark.ifPresent(office.consensus::heed);

@@ -104,6 +104,9 @@ final class WitnessKeeper {
   /** What the last write has left there. It becomes the records once the catalog has noted it. */
   private volatile Map<Long, Reached> landed = Map.of();
 
+  /** That write's position. */
+  private volatile long landedIndex;
+
   /** The last note that was proposed to the catalog. */
   private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
@@ -165,6 +168,7 @@ final class WitnessKeeper {
         return;
       }
       landed = held.get();
+      landedIndex = round.indexWritten();
       noteInCatalog(landed.values(), moment.topology().members().size());
       // A drop that came before the note keeps an earlier version, so this one is not confirmed.
       Map<Long, Reached> noted = new LinkedHashMap<>(landed);
@@ -467,8 +471,14 @@ final class WitnessKeeper {
   /**
    * The newest version that anyone may have been told of, if that is not this head. A restore is
    * recorded at any point on its way, so its record names no version that ever was the latest.
+   *
+   * @param shownUpTo see {@link Succession#ruleOut}
    */
-  OptionalLong lastRecordedBefore(long dictionary, long head) {
+  OptionalLong lastRecordedBefore(long dictionary, long head, long shownUpTo) {
+    if (shownUpTo > landedIndex) {
+      // A write whose answer has not come may have landed all the same.
+      return OptionalLong.empty();
+    }
     // Voters show readers whatever the catalog has noted, so a note on its way is awaited.
     long offered =
         Optional.ofNullable(landed.get(dictionary)).map(it -> it.head().version()).orElse(0L);

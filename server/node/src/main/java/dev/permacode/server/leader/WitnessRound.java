@@ -61,6 +61,7 @@ final class WitnessRound {
   private volatile Optional<Claims> lastRead = Optional.empty();
 
   private final Set<Long> missed = new HashSet<>();
+  private long indexWritten;
 
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
   private volatile List<Reached> losses = List.of();
@@ -83,6 +84,11 @@ final class WitnessRound {
     this.witness = witness;
     this.standing = new Standing(catalog);
     this.files = witness.files();
+  }
+
+  /** The position of its last write that is known to have landed, or 0. */
+  long indexWritten() {
+    return indexWritten;
   }
 
   /** Has the next round read the witness afresh. */
@@ -162,6 +168,7 @@ final class WitnessRound {
         Optional<ClusterRecord> written = confirm(before, entry);
         if (written.isPresent()) {
           written.get().mark().ifPresent(office.consensus::heed);
+          indexWritten = written.get().mark().orElseThrow().at().index();
           boolean isListedAsBefore =
               wasMarked && identity == catalog.witness() && before.oldEntries().isEmpty();
           remembered =

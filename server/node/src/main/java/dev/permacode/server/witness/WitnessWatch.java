@@ -47,10 +47,14 @@ public final class WitnessWatch {
   private final Catalog catalog;
   private final Consensus consensus;
   private final Standing standing;
+  private final ShownAhead shownAhead;
   private final AtomicReference<@Nullable Reading> asked = new AtomicReference<>();
   private volatile Map<Long, Reached> seen = Map.of();
   private volatile Map<Long, Long> lastSeen = Map.of();
-  private volatile Map<Long, Long> overruled = Map.of();
+
+  /** Empty until it has read the witness. */
+  private volatile Optional<Map<Long, Long>> overruled = Optional.empty();
+
   private volatile String trouble = "";
   private volatile boolean leaderCannotWrite;
   private volatile boolean hasMatched;
@@ -65,7 +69,13 @@ public final class WitnessWatch {
   private Deadline expected;
   private long identity;
 
-  public WitnessWatch(Witness witness, Scheduler scheduler, Catalog catalog, Consensus consensus) {
+  public WitnessWatch(
+      Witness witness,
+      Scheduler scheduler,
+      Catalog catalog,
+      Consensus consensus,
+      ShownAhead shownAhead) {
+    this.shownAhead = shownAhead;
     this.witness = witness;
     this.scheduler = scheduler;
     this.catalog = catalog;
@@ -113,12 +123,13 @@ public final class WitnessWatch {
     identity = catalog.witness();
     boolean hadRejoined = consensus.rejoined();
     WitnessFiles.Contents contents = files.read(consensus.identity(), 0);
-    overruled = standing.firstOverruled(contents.reached());
+    overruled = Optional.of(standing.firstOverruled(contents.reached()));
     if (identity != 0 && !contents.vouchesAs(identity)) {
       return notTheClusters();
     }
     seen = standing.furthestHeld(contents.reached());
     lastSeen = standing.lastSeen(contents.reached());
+    shownAhead.limitTo(lastSeen);
     if (hadRejoined && !hasMatched) {
       hasMatched = holdsAll(contents.reached());
     }
@@ -225,9 +236,10 @@ public final class WitnessWatch {
     return version <= lastSeen.getOrDefault(dictionary, -1L) && !isOverruled(dictionary, version);
   }
 
-  /** Whether the version was given up by a resume that this voter has missed. */
+  /** Whether the version may have been given up by a resume that this voter has missed. */
   public boolean isOverruled(long dictionary, long version) {
-    return version >= overruled.getOrDefault(dictionary, Long.MAX_VALUE);
+    return overruled.stream()
+        .allMatch(it -> version >= it.getOrDefault(dictionary, Long.MAX_VALUE));
   }
 
   /** Whether a voter's trouble is only that of a leader which can't write. */

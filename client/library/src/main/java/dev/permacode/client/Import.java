@@ -254,6 +254,12 @@ public final class Import implements AutoCloseable {
             .withMaxNew(pairs.plan.count());
     try (Load load = new Load(shardMap, lookups, options, Optional.empty())) {
       return load.commit(new Sender(pairs)).version();
+    } catch (PermacodeException failure) {
+      throw new PermacodeException(
+          failure.kind(),
+          "%s Loads may stay held until 'permacode resume %s'."
+              .formatted(failure.getMessage(), shardMap.spec.name()),
+          failure);
     }
   }
 

@@ -31,8 +31,7 @@ final class FencePlants {
           new Plant(
               "a drain is confirmed before the witness has it",
               ACTS + "aDrainIsNotConfirmed",
-              new Edit(
-                  LEADER, "if (drains.drain(address)) {", "if (drains.drain(address) && false) {")),
+              new Edit("server.leader.Drains", "change.confirm();", "")),
           new Plant(
               "a dictionary's files go before the witness has its drop",
               ACTS + "aDroppedDictionarysFilesAreKept",
@@ -56,10 +55,7 @@ final class FencePlants {
           new Plant(
               "the end of a restore is confirmed before the witness has it",
               ACTS + "theEndOfARestoreIsNotConfirmed",
-              new Edit(
-                  "server.leader.WitnessKeeper",
-                  "requireRecordOfAll(); requireRecordOf(dictionary);",
-                  "requireRecordOf(dictionary);")),
+              new Edit("server.leader.Restores", "change.confirm();", "")),
           new Plant(
               "an emptied node waits for the witness to get its old id",
               ACTS + "anEmptiedNodeGetsItsIdBackFromALeaderThatHasNeverReachedTheWitness",

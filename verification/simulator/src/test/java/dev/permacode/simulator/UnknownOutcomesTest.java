@@ -2,13 +2,22 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.cluster.SimWitness.Health;
+import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +90,108 @@ class UnknownOutcomesTest extends OperatedCluster {
     admin.process.resume();
 
     assertThat(kindOf(scene.finish(erasing))).isEqualTo(Kind.OUTCOME_UNKNOWN);
+  }
+
+  private <T> CompletableFuture<T> startUntilProposed(
+      Scene.Client admin, Class<? extends Command> kind, Function<Permacode, T> change) {
+    AtomicBoolean isProposed = new AtomicBoolean();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void proposed(Command command) {
+            isProposed.compareAndSet(false, kind.isInstance(command));
+          }
+        });
+    CompletableFuture<T> outcome = admin.start(change);
+    assertThat(scene.world.runUntil(isProposed::get, Scene.LIMIT)).isTrue();
+    return outcome;
+  }
+
+  @Test
+  void anImportWhosePlanGetsNoAnswerIsInDoubt() {
+    CompletableFuture<?> importing =
+        startUntilProposed(
+            scene.new Client(), Command.HoldLoads.class, it -> importPair(it, IDS, "bob", 2));
+    cluster.hosts().forEach(it -> it.process().pause());
+
+    assertThat(kindOf(scene.finish(importing))).isEqualTo(Kind.OUTCOME_UNKNOWN);
+
+    cluster.hosts().forEach(it -> it.process().resume());
+    scene.world.runFor(A_WHILE);
+    call(it -> importPair(it, IDS, "bob", 2));
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "eve")).isEqualTo(3);
+  }
+
+  @Test
+  void oneThatFailsAfterItsPlanTellsOfTheHold() {
+    CompletableFuture<?> importing =
+        startUntilProposed(
+            scene.new Client(), Command.Begin.class, it -> importPair(it, IDS, "bob", 2));
+    cluster.hosts().forEach(it -> it.process().pause());
+    scene.world.runFor(Scene.LIMIT);
+
+    assertThat(scene.finish(importing).exceptionNow()).hasMessageContaining("permacode resume ids");
+  }
+
+  @Test
+  void aResumeOfAllThatFailsAfterItHasGivenUpVotersIsInDoubt() {
+    call(it -> it.create("thin", DictionaryOptions.defaults().withShards(6).withReplicas(1)));
+    call(it -> loadMany(it, "thin", "row", 60));
+    scene.world.runFor(A_WHILE);
+    scene.host(1).losePower();
+    scene.host(2).losePower();
+    scene.world.runFor(A_WHILE);
+    Scene.Client admin = scene.new Client();
+    admin.allowResumeWithout(scene.host(1), scene.host(2));
+
+    CompletableFuture<?> resuming = scene.finish(admin.start(Permacode::resumeWithNothingLost));
+
+    assertThat(kindOf(resuming)).isEqualTo(Kind.OUTCOME_UNKNOWN);
+    assertThat(resuming.exceptionNow()).hasMessageContaining("without its missing voters");
+  }
+
+  @Test
+  void aCreateThatIsRetriedIntoARestoredCatalogIsInDoubt() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "bob");
+    Scene.Client admin = scene.new Client();
+    CompletableFuture<?> creating =
+        startUntilProposed(
+            admin, Command.Create.class, it -> it.create("new", DictionaryOptions.defaults()));
+    cluster.witness.setHealth(Health.HANGING);
+    scene.world.runFor(Duration.ofMillis(500));
+    admin.process.pause();
+    cluster.hosts().forEach(Host::losePower);
+    cluster.witness.setHealth(Health.SOUND);
+    restore(old);
+
+    admin.process.resume();
+
+    assertThat(kindOf(scene.finish(creating))).isEqualTo(Kind.OUTCOME_UNKNOWN);
+    assertThat(creating.exceptionNow()).hasMessageContaining("are stopped");
+  }
+
+  @Test
+  void aChangeThatFailsAfterItsProposalIsInDoubt() {
+    Scene.Client admin = scene.new Client(cluster.leader().orElseThrow().address());
+    CompletableFuture<?> holding =
+        startUntilProposed(
+            admin,
+            Command.HoldLoads.class,
+            it -> {
+              it.hold(IDS);
+              return true;
+            });
+    cluster.witness.setHealth(Health.FAILING);
+    scene.world.runFor(Duration.ofSeconds(2));
+    admin.process.pause();
+    cluster.witness.setHealth(Health.SOUND);
+    call(it -> it.resume(IDS));
+
+    admin.process.resume();
+
+    assertThat(kindOf(scene.finish(holding))).isEqualTo(Kind.OUTCOME_UNKNOWN);
   }
 
   @Test

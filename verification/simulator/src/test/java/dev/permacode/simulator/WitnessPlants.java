@@ -65,6 +65,17 @@ final class WitnessPlants {
                   "overruled.stream().allMatch(",
                   "overruled.stream().anyMatch(")),
           new Plant(
+              "a failure after a proposal passes for a refusal",
+              "test UnknownOutcomesTest aChangeThatFailsAfterItsProposalIsInDoubt",
+              new Edit(
+                  "server.leader.Changes",
+                  "change.isInDoubt ? failure.afterChange() : failure",
+                  "failure")),
+          new Plant(
+              "a resume of all forgets that it has given up voters",
+              "test UnknownOutcomesTest aResumeOfAllThatFailsAfterItHasGivenUpVotersIsInDoubt",
+              new Edit("client.Resumption", "if (!hasSentAToken)", "if (resumed.isEmpty())")),
+          new Plant(
               "a restore's record stands in for its head",
               "test EndOfARestoreTest theLatestIsNotTheEmptyVersion",
               new Edit(KEEPER, "!it.isFreshRestore()", "true")),

@@ -166,7 +166,7 @@ public final class CatalogClient {
 
     private Search(CatalogRequest<R> request) {
       this.request = request;
-      doubt = new ChangeInDoubt(request.isChange());
+      doubt = new ChangeInDoubt(request instanceof ChangeRequest);
       patience = ASK_OTHERS_AFTER.plus(request.heldFor());
       detour = Optional.ofNullable(provenDetour).filter(it -> !it.kept().passed()).orElse(null);
     }

@@ -9,8 +9,8 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.LostHistory;
+import dev.permacode.server.leader.Changes.Change;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Places a new dictionary, and adds it to the catalog. */
@@ -39,7 +39,8 @@ final class Creations {
     this.shardRoom = new ShardRoom(office, pulses, memoryBytes);
   }
 
-  void create(DictionarySpec wanted, boolean isRestore, Function<Layout, Command> command) {
+  void create(
+      DictionarySpec wanted, boolean isRestore, Function<Layout, Command> command, Change change) {
     // A refusal is final, so it must not come from an old list of members.
     office.barrier();
     if (catalog.layout(wanted.name()).isEmpty() && !catalog.hasEverHad(wanted.id())) {
@@ -85,17 +86,17 @@ final class Creations {
           lacksWitness
               || !stopped.isEmpty()
               || witness.hasLostEveryDictionaryBesides(spec.origin());
-      shardRoom.admit(layout, () -> add(command.apply(layout), startsStopped));
-      pulses.hurry();
+      shardRoom.admit(layout, () -> add(command.apply(layout), startsStopped, change));
     }
     Layout made =
         catalog
             .layout(wanted.name())
             .orElseThrow(() -> PermacodeException.unavailable("A node was drained just then."));
     if (made.spec().id() != wanted.id()) {
-      throw NameChanges.taken(wanted.name());
+      PermacodeException taken = NameChanges.taken(wanted.name());
+      throw catalog.hasEverHad(wanted.id()) ? taken : change.refusal(taken);
     }
-    Proposed.run(() -> witness.requireRecordOf(wanted.id()));
+    change.confirmUnlessStopped(wanted.id());
   }
 
   /**
@@ -118,12 +119,12 @@ final class Creations {
   }
 
   /** If no other dictionary can be resumed, the operator's word is given on the new one. */
-  private void add(Command create, boolean startsStopped) {
-    CompletableFuture<?> created = office.submit(create);
+  private static void add(Command create, boolean startsStopped, Change change) {
     if (startsStopped) {
-      office.proposeChange(new Command.Halt(LostHistory.BORN_STOPPED));
+      change.propose(create, new Command.Halt(LostHistory.BORN_STOPPED));
+    } else {
+      change.propose(create);
     }
-    Proposed.run(() -> office.await(created));
   }
 
   private List<Member> membersFor(DictionarySpec spec, List<Member> eligible) {

@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.leader.Changes.Change;
 import java.util.Optional;
 
 /** Takes an operator's word that a worker or a node is to leave. */
@@ -28,21 +29,21 @@ final class Drains {
     this.draining = new Permits(office.scheduler, 1);
   }
 
-  /** Returns false for a worker, which stores nothing. */
-  boolean drain(Address address) {
+  /** A worker stores nothing, so its drain needs no witness. */
+  void drain(Address address, Change change) {
     office.barrier();
     if (workers.drain(address)) {
-      return false;
+      return;
     }
     seats.refuseIfOnlyVoter(address);
     if (catalog.memberAt(address).isPresent() || !office.consensus.voters().contains(address)) {
-      draining.run(() -> drainMember(address));
+      draining.run(() -> drainMember(address, change));
     }
-    Proposed.run(() -> seats.vacate(address));
-    return true;
+    change.proposeBy(() -> seats.vacate(address));
+    change.confirm();
   }
 
-  private void drainMember(Address address) {
+  private void drainMember(Address address, Change change) {
     Member member =
         catalog
             .memberAt(address)
@@ -62,6 +63,6 @@ final class Drains {
           ? PermacodeException.unavailable(tooFew)
           : PermacodeException.invalid(tooFew);
     }
-    office.proposeChange(new Command.Drain(member.id()));
+    change.propose(new Command.Drain(member.id()));
   }
 }

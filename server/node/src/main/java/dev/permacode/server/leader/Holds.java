@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Version;
 import dev.permacode.records.Command;
 import dev.permacode.records.Hold;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.leader.Changes.Change;
 import java.util.Optional;
 
 /**
@@ -24,7 +25,7 @@ final class Holds {
   private Holds() {}
 
   /** A hold that it has already stays as it is. */
-  static void begin(Office office, CatalogRequest.HoldLoads request) {
+  static void begin(Office office, CatalogRequest.HoldLoads request, Change change) {
     Catalog catalog = office.catalog;
     long dictionary = request.dictionary();
     office.barrier();
@@ -37,10 +38,10 @@ final class Holds {
           "'%s' has been resumed meanwhile, and is not held."
               .formatted(nameOf(catalog, dictionary)));
     }
-    office.proposeChange(new Command.HoldLoads(new Hold(dictionary, ON_REQUEST)));
+    change.propose(new Command.HoldLoads(new Hold(dictionary, ON_REQUEST)));
   }
 
-  static void plan(Office office, long dictionary, ImportPlan plan) {
+  static void plan(Office office, long dictionary, ImportPlan plan, Change change) {
     if (plan.count() < 1
         || plan.size() >= Lineage.CODE_LIMIT
         || plan.size() < plan.count()
@@ -53,8 +54,13 @@ final class Holds {
     catalog.refuseIfClosed(dictionary);
     catalog.copies().refuseIfBesideATwin(catalog.topology().layout(dictionary).spec());
     String reason = catalog.state(dictionary).hold().map(Hold::reason).orElse(IMPORTED);
-    office.proposeChange(
+    requireParent(catalog, dictionary, plan);
+    change.propose(
         new Command.HoldLoads(new Hold(dictionary, reason, Optional.of(Hold.Plan.of(plan)))));
+    requireParent(catalog, dictionary, plan);
+  }
+
+  private static void requireParent(Catalog catalog, long dictionary, ImportPlan plan) {
     if (!catalog.head(dictionary).equals(plan.parent())
         && catalog.committed(dictionary, plan.loadId()).isEmpty()) {
       throw PermacodeException.invalid(

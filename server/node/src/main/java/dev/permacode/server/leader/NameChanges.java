@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.leader.Changes.Change;
 import java.util.Optional;
 
 /** Renames and drops dictionaries. A request that has had its effect may come again. */
@@ -26,20 +27,18 @@ final class NameChanges {
     return catalog.layout(name).filter(it -> it.spec().id() == dictionary).isPresent();
   }
 
-  void rename(CatalogRequest.Rename request) {
+  void rename(CatalogRequest.Rename request, Change change) {
     long id = request.dictionary();
     awaitCurrentCatalog();
     DictionarySpec spec = catalog.topology().layout(id).spec();
     if (spec.formerNames().size() == request.renames()) {
       witness.refuseNameOfALostOne(request.name(), spec.origin());
-      office.proposeChange(new Command.Rename(id, request.renames(), request.name()));
-      pulses.hurry();
+      change.propose(new Command.Rename(id, request.renames(), request.name()));
     }
-    Proposed.run(() -> catalog.head(id)); // It may have been dropped meanwhile.
     if (isNamed(id, request.name())) {
-      Proposed.run(() -> witness.requireRecordOf(id));
+      change.confirmUnlessStopped(id);
     } else if (catalog.topology().layout(id).spec().formerNames().size() == request.renames()) {
-      throw taken(request.name());
+      throw change.refusal(taken(request.name()));
     } else {
       throw new PermacodeException(
           Kind.OUTCOME_UNKNOWN,
@@ -51,7 +50,7 @@ final class NameChanges {
     return new PermacodeException(Kind.EXISTS, "A dictionary named '" + name + "' exists already.");
   }
 
-  void drop(CatalogRequest.Drop request) {
+  void drop(CatalogRequest.Drop request, Change change) {
     long id = request.dictionary();
     office.barrier();
     // Nobody has used an unfinished restore, and it can't take the word on a missing witness.
@@ -61,33 +60,30 @@ final class NameChanges {
     }
     if (catalog.has(id) || !catalog.hasEverHad(id)) {
       catalog.requireNamed(id, request.name());
-      office.proposeChange(new Command.Drop(id, pulses.sightings.highestLostCode(id), true));
-      pulses.hurry();
+      change.propose(new Command.Drop(id, pulses.sightings.highestLostCode(id), true));
     }
     if (!isUnused
         && catalog.topology().dropped().stream()
             .anyMatch(it -> it.dictionary() == id && !it.wasStopped())) {
-      Proposed.run(witness::requireRecordOfDrops);
+      change.confirm();
     }
   }
 
   /** The original's strings are deleted, so {@code requireWhole} must first find the copy's. */
-  void replace(CatalogRequest.Replace request, Runnable requireWhole) {
+  void replace(CatalogRequest.Replace request, Runnable requireWhole, Change change) {
     long copy = request.copy();
     awaitCurrentCatalog();
     if (!isNamed(copy, request.name())) {
       catalog.requireNamed(request.original(), request.name());
       refuseUnlessReplaceable(request);
       requireWhole.run();
-      office.proposeChange(new Command.Replace(request.original(), request.name(), copy));
-      pulses.hurry();
+      change.propose(new Command.Replace(request.original(), request.name(), copy));
     }
     if (!isNamed(copy, request.name())) {
-      refuseUnlessReplaceable(request);
-      throw PermacodeException.unavailable("One of the two has just changed.");
+      PermacodeException why = PermacodeException.unavailable("One of the two has just changed.");
+      throw catalog.has(request.original()) ? change.refusal(why) : why;
     }
-    Proposed.run(witness::requireRecordOfDrops);
-    Proposed.run(() -> witness.requireRecordOf(copy));
+    change.confirm();
   }
 
   private void refuseUnlessReplaceable(CatalogRequest.Replace request) {

@@ -106,12 +106,6 @@ final class Office {
     await(submit(command));
   }
 
-  /** The same for an operator's change: see {@link Proposed}. */
-  void proposeChange(Command command) {
-    CompletableFuture<byte[]> logged = submit(command);
-    Proposed.run(() -> await(logged));
-  }
-
   CompletableFuture<byte[]> submit(Command command) {
     return consensus.submit(encode(command));
   }

@@ -17,6 +17,7 @@ import dev.permacode.records.StoredHead;
 import dev.permacode.records.VersionRecord;
 import dev.permacode.records.VersionSplit;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.leader.Changes.Change;
 import dev.permacode.server.legacy.DatedErasures;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -79,7 +80,8 @@ final class Restores {
         rulesToRestore(request, newestErasure));
   }
 
-  void catchUp(DictionarySpec copy, CatalogRequest.BeginRestore request, long newestErasure) {
+  void catchUp(
+      DictionarySpec copy, CatalogRequest.BeginRestore request, long newestErasure, Change change) {
     Head head = catalog.head(copy.id());
     if (head.version() > request.target().version()) {
       throw new PermacodeException(
@@ -100,10 +102,9 @@ final class Restores {
           "'%s' can't catch up with this backup. %s To restore the backup afresh, drop it first."
               .formatted(copy.name(), why.get()));
     }
-    office.proposeChange(
+    change.propose(
         new Command.CatchUp(
             copy.id(), StoredHead.of(from), StoredHead.of(request.target()), rules));
-    pulses.hurry();
     if (!isAimedAt(copy, request)) {
       throw overtaken(copy);
     }
@@ -128,7 +129,7 @@ final class Restores {
     return rules;
   }
 
-  Reply.Restoring proceed(CatalogRequest.ContinueRestore request) {
+  Reply.Restoring proceed(CatalogRequest.ContinueRestore request, Change change) {
     long id = request.dictionary();
     office.barrier();
     Layout layout = catalog.topology().layout(id);
@@ -136,19 +137,20 @@ final class Restores {
     if (request.target().filter(it -> !it.equals(targetOf(id))).isPresent()) {
       throw overtaken(layout.spec());
     } else if (!request.versions().isEmpty()) {
-      office.propose(read(request, layout.spec()));
-      pulses.hurry();
+      change.propose(read(request, layout.spec()));
     } else if (catalog.state(id).restoreTarget().stream().allMatch(catalog.head(id)::equals)) {
       // Even if an earlier try has finished, since its strings may have been lost.
       Head head = catalog.head(id);
       List<String> behind = nodesBehind(layout, head);
       if (behind.isEmpty() && catalog.state(id).isRestoring()) {
         Holds.takeOverFromBackup(office, id);
-        office.proposeChange(
+        change.propose(
             new Command.FinishRestore(id, layout.epoch(), Optional.of(StoredHead.of(head))));
-        pulses.hurry();
       }
       boolean isWhole = behind.isEmpty() && !catalog.state(id).isRestoring();
+      if (isWhole) {
+        change.confirm();
+      }
       waitingFor =
           isWhole
               ? ""

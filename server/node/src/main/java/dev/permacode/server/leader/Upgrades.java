@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.records.Command;
+import dev.permacode.server.leader.Changes.Change;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -16,7 +17,7 @@ final class Upgrades {
   private Upgrades() {}
 
   /** The status must be fresh. */
-  static Reply.Upgraded raise(Office office, ClusterStatus status) {
+  static Reply.Upgraded raise(Office office, ClusterStatus status, Change change) {
     int target = status.newestFormatLevel();
     List<NodeStatus> down = status.nodes().stream().filter(node -> !node.up()).toList();
     if (!down.isEmpty() && down.stream().allMatch(n -> n.silentSeconds() < SECONDS_TO_START)) {
@@ -35,8 +36,9 @@ final class Upgrades {
             + target
             + ": %s. Restart them on the new release.");
     if (target > status.formatLevel()) {
-      office.propose(new Command.Upgrade(target));
+      change.propose(new Command.Upgrade(target));
     }
+    change.confirm();
     return new Reply.Upgraded(office.catalog.topology().level());
   }
 

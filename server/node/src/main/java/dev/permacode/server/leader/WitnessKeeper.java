@@ -76,6 +76,10 @@ final class WitnessKeeper {
   /** The last entry of the log that a request has waited for the witness to have. */
   private final AtomicLong awaitedIndex = new AtomicLong();
 
+  private final AtomicLong roundsBegun = new AtomicLong();
+  private final AtomicLong awaitedRound = new AtomicLong();
+  private volatile long lastGoodRound;
+
   private final Pulses pulses;
 
   /** Whether a check wants other clusters' files read again, and not only listed. */
@@ -138,7 +142,8 @@ final class WitnessKeeper {
 
   private boolean isBehind() {
     return last.state() == WitnessState.UP
-        && (!hasRecorded(
+        && (lastGoodRound < awaitedRound.get()
+            || !hasRecorded(
                 it ->
                     it.at().index()
                             >= Math.max(awaitedIndex.get(), office.consensus.indexToWitness())
@@ -154,6 +159,7 @@ final class WitnessKeeper {
     away = away.or(() -> Optional.of(new Deadline(office.scheduler, UNTIL_ALL_KNOW)));
     roundDue = Optional.of(new Deadline(office.scheduler, PATIENCE.plus(slack)));
     long start = office.scheduler.nanoTime();
+    long number = roundsBegun.incrementAndGet();
     CatalogMoment moment = CatalogMoment.now(office);
     try {
       if (wantsAllRead.getAndSet(false)) {
@@ -175,6 +181,7 @@ final class WitnessKeeper {
       noted.keySet().removeIf(dictionary -> !catalog.has(dictionary));
       records = Optional.of(noted);
       noteWitnessed(moment);
+      lastGoodRound = number;
       noteTimeOfRound(office.scheduler.since(start));
       away = Optional.empty();
       end(new Outcome(request, WitnessState.UP, ""));
@@ -441,16 +448,15 @@ final class WitnessKeeper {
     require(() -> standing.reach(records.orElse(Map.of()), now));
   }
 
-  /** The same, and for what the record doesn't say of a dictionary, such as a restore's end. */
-  void requireRecordOfChangeTo(long dictionary) {
-    requireRecordOfAll();
-    requireRecordOf(dictionary);
+  /** The number of the first round that has yet to begin. */
+  long nextRound() {
+    return roundsBegun.get() + 1;
   }
 
-  /** Returns once no drop of a dictionary that was open can be lost unnoticed. */
-  void requireRecordOfDrops() {
-    int drops = catalog.topology().dropped().size();
-    require(() -> hasRecorded(it -> it.topology().dropped().size() >= drops));
+  /** Returns once the witness has all that was applied before that round. */
+  void requireRound(long number) {
+    awaitedRound.accumulateAndGet(number, Math::max);
+    require(() -> lastGoodRound >= number);
   }
 
   /** Returns once nothing that is committed by now can be lost without an operator's word. */

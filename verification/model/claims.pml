@@ -23,7 +23,8 @@ mtype = {
   doubts_owners,   /* a resume waits for such a record if its cluster has a newer owner file */
   doubts_original, /* and for any, unless this copy is the original or has taken it over before */
   no_turn_unused,  /* which a resume that was stopped before its evictions has not */
-  dropped_forks    /* a dropped copy's codes keep an unconfirmed one from being confirmed, like any other's */
+  dropped_forks,   /* a dropped copy's codes keep an unconfirmed one from being confirmed, like any other's */
+  store_heeds      /* the limit: the store honours a write's condition. A read just before is no substitute. */
 }
 #define RULE(name) (WITHOUT != name)
 
@@ -59,6 +60,7 @@ mtype = {
 #define DRAFTING 4
 #define PRESSING 5
 #define WRITING 6
+#define SENDING 7
 
 #define NO_TURN_YET 7
 
@@ -230,7 +232,10 @@ proctype Run(byte self) {
        ME.step = (ME.toDo -> PRESSING : WRITING)
      }
   :: d_step {
-       ME.step == WRITING && HAS(ME.unchanged, self) ->
+       ME.step == WRITING && HAS(ME.unchanged, self) && !RULE(store_heeds) -> ME.step = SENDING
+     }
+  :: d_step {
+       (RULE(store_heeds) -> ME.step == WRITING && HAS(ME.unchanged, self) : ME.step == SENDING) ->
        assert(!ME.draftsCode || !HAS(given, ME.draftsCode));
        given = (given | 1 << ME.draftsCode) & ~1;
        ME.unconfirmed = (ME.draftsCode -> 0 : ME.unconfirmed);

@@ -166,6 +166,33 @@ class WitnessOptionTest {
   }
 
   @Test
+  void offLoopbackOneOnAVotersFileSystemIsRefusedByInitAndNamedByStatus() throws Exception {
+    String open = "0.0.0.0:" + Ports.reserve();
+    List<String> node =
+        List.of(
+            "node", "--data=n", "--listen", open, "--seeds", open, "--memory=256m", "--insecure");
+    Path witness = Files.createDirectory(folder.resolve("witness"));
+    try (Cli.Running first = Cli.in(folder).start(node, "--witness", witness)) {
+      stranger(open).run("init", "--timeout", 300).failed(1, "same file system", open);
+      stop(first);
+    }
+    // A folder that comes only after the start passes, as any did in earlier releases.
+    Files.delete(witness);
+    try (Cli.Running second = Cli.in(folder).start(node, "--witness", witness)) {
+      stranger(open).run("init", "--timeout", 300).failed(1, "is not there");
+      Files.createDirectory(witness);
+      stranger(open).run("init", "--timeout", 300).succeeded();
+      stranger(open).run("create", "d", "--replicas", 1, "--shards", 1).succeeded();
+      stop(second);
+    }
+    try (Cli.Running third = Cli.in(folder).start(node, "--witness", witness)) {
+      load(open, "apple", "--timeout", 300).succeeded();
+      assertThat(stranger(open).run("status").out()).contains("same file system");
+      stop(third);
+    }
+  }
+
+  @Test
   void aNodeRefusesToDoWithoutOne() throws Exception {
     Cli cli = Cli.in(folder);
     String open = "0.0.0.0:" + Ports.reserve();

@@ -12,7 +12,9 @@ import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -60,11 +62,33 @@ final class WitnessOption {
     }
 
     Location folder = Locations.of(given.get());
-    return Witness.named(
-        new LocationStore(
-            folder,
-            () ->
-                folder instanceof LocalFile
-                    && MountTable.SYSTEM.lacksMountOf(Path.of(given.get()))));
+    Witness named =
+        Witness.named(
+            new LocationStore(
+                folder,
+                () ->
+                    folder instanceof LocalFile
+                        && MountTable.SYSTEM.lacksMountOf(Path.of(given.get()))));
+    return folder instanceof LocalFile
+            && !listen.getAddress().isLoopbackAddress()
+            && shareAFileSystem(Path.of(given.get()), data.resolve("catalog"))
+        ? named.onTheNodesDisk()
+        : named;
+  }
+
+  /** An empty mount point is not where the witness will be. */
+  private static boolean shareAFileSystem(Path witness, Path catalog) throws IOException {
+    return Files.isDirectory(witness)
+        && !MountTable.SYSTEM.lacksMountOf(witness)
+        && deviceOf(witness).equals(deviceOf(catalog));
+  }
+
+  /** That of the nearest folder that is there. */
+  private static Object deviceOf(Path folder) throws IOException {
+    Path nearest = folder.toAbsolutePath();
+    while (!Files.exists(nearest)) {
+      nearest = Objects.requireNonNull(nearest.getParent());
+    }
+    return Files.getAttribute(nearest, "unix:dev");
   }
 }

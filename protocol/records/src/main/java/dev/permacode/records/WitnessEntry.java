@@ -13,6 +13,7 @@ import java.util.List;
  * @param replaces in format 5, the ids of the entries that its writer had just listed
  * @param deleted the ids of some entries that had been deleted before that listing
  * @param floors for the origins whose highest code none of these records reaches
+ * @param birth that of the record's file when it was written, or 0. A copy of the file has another.
  */
 public record WitnessEntry(
     @Tag(1) List<Reached> dictionaries,
@@ -20,13 +21,18 @@ public record WitnessEntry(
     @Tag(3) long[] apart,
     @Tag(Tag.SKIPPABLE) long[] replaces,
     @Tag(Tag.SKIPPABLE + 1) long[] deleted,
-    @Tag(Tag.SKIPPABLE + 2) List<Floor> floors) {
+    @Tag(Tag.SKIPPABLE + 2) List<Floor> floors,
+    @Tag(Tag.SKIPPABLE + 3) long birth) {
   public WitnessEntry(List<Reached> dictionaries, List<Reached> lost, long[] apart) {
-    this(dictionaries, lost, apart, new long[0], new long[0], List.of());
+    this(dictionaries, lost, apart, new long[0], new long[0], List.of(), 0);
   }
 
   public WitnessEntry withFloors(List<Floor> all) {
-    return new WitnessEntry(dictionaries, lost, apart, replaces, deleted, all);
+    return new WitnessEntry(dictionaries, lost, apart, replaces, deleted, all, birth);
+  }
+
+  public WitnessEntry withBirth(long ofItsFile) {
+    return new WitnessEntry(dictionaries, lost, apart, replaces, deleted, floors, ofItsFile);
   }
 
   /**

@@ -7,11 +7,13 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +40,8 @@ record FolderSwap(LocalFile folder) implements SwapFile {
         // A power cut could still undo a rename that its writer has not flushed.
         folder.flush();
         try {
-          return Optional.of(new Revision(Files.readAllBytes(path(head, RECORD)), head));
+          return Optional.of(
+              new Revision(Files.readAllBytes(path(head, RECORD)), head, birthOf(head)));
         } catch (NoSuchFileException replaced) {
           if (Files.exists(path(head, HEAD))) {
             return Optional.of(new Revision(new byte[0], head));
@@ -51,6 +54,16 @@ record FolderSwap(LocalFile folder) implements SwapFile {
         throw new FileSystemException(folder.toString(), null, folder.name() + troubleWith(heads));
       }
     }
+  }
+
+  /**
+   * The head is only ever renamed. So where a file system keeps no time of birth, the time of
+   * change that Java gives instead is the same.
+   */
+  private long birthOf(String head) throws IOException {
+    return Files.readAttributes(path(head, HEAD), BasicFileAttributes.class)
+        .creationTime()
+        .to(TimeUnit.MILLISECONDS);
   }
 
   /** Nothing shows which of several is the newest. */

@@ -8,8 +8,17 @@ import java.util.Optional;
  * returned outlasts a power failure.
  */
 public interface SwapFile {
-  /** Some bytes that the file has had, and the store's name for them. */
-  record Revision(byte[] bytes, String tag) {}
+  /**
+   * Some bytes that the file has had, and the store's name for them.
+   *
+   * @param birth stays through every swap, and differs in a copy of the file. It is 0 if the store
+   *     can't tell.
+   */
+  record Revision(byte[] bytes, String tag, long birth) {
+    public Revision(byte[] bytes, String tag) {
+      this(bytes, tag, 0);
+    }
+  }
 
   /** Empty if there is no such file. */
   Optional<Revision> read() throws IOException;

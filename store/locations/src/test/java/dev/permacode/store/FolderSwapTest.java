@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,23 @@ class FolderSwapTest {
     assertThat(file().swap(second, bytes("e"))).isPresent();
     assertThat(new LocalFile(folder.resolve("record")).names()).hasSize(2);
     assertThat(new LocalFile(folder).names()).containsExactly("record");
+  }
+
+  @Test
+  void itsBirthOutlastsSwapsAndNoCopyHasIt() throws Exception {
+    Optional<String> first = file().swap(Optional.empty(), bytes("a"));
+    long birth = file().read().orElseThrow().birth();
+    // File systems keep times in ticks of a few milliseconds.
+    Thread.sleep(50);
+
+    String second = file().swap(first, bytes("b")).orElseThrow();
+    Path copy = Files.createDirectory(folder.resolve("copy"));
+    for (String name : List.of(second + ".head", second + ".record")) {
+      Files.copy(folder.resolve("record").resolve(name), copy.resolve(name));
+    }
+
+    assertThat(file().read().orElseThrow().birth()).isEqualTo(birth);
+    assertThat(new LocalFile(copy).asSwapFile().read().orElseThrow().birth()).isGreaterThan(birth);
   }
 
   @Test

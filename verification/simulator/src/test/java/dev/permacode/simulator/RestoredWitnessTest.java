@@ -57,7 +57,33 @@ class RestoredWitnessTest extends OperatedCluster {
     assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 
-  /** A lasting limit: the two that answer have just the disks that a restart would have left. */
+  @Test
+  void norDoesAWitnessWhoseFilesWereCopiedBack() {
+    restoreAVoterAndTheWitness(followers.getLast()::losePower);
+    witness.becomeACopy();
+
+    assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "cherry"))).contains("an old copy");
+    leader.startIfDown();
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void aWitnessThatWasMovedAllowsFencesOnceALeaderHasWrittenToIt() {
+    cluster.hosts().forEach(Host::losePower);
+    witness.becomeACopy();
+    cluster.hosts().forEach(Host::startIfDown);
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+
+    cluster.hosts().forEach(Host::losePower);
+    followers.forEach(Host::startIfDown);
+
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  /**
+   * A lasting limit: after snapshots of whole devices, the two that answer and the witness are just
+   * as a restart would have left them.
+   */
   @Test
   void ifItHasBeenAwaySinceTheSnapshotsOnlyAClientOrTheReturningNodeCanTell() {
     Scene.Client lasting = scene.new Client();

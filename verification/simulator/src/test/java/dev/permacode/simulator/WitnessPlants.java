@@ -76,6 +76,10 @@ final class WitnessPlants {
               "test UnknownOutcomesTest aResumeOfAllThatFailsAfterItHasGivenUpVotersIsInDoubt",
               new Edit("client.Resumption", "if (!hasSentAToken)", "if (resumed.isEmpty())")),
           new Plant(
+              "a fence rests on a copy of the witness",
+              "test RestoredWitnessTest norDoesAWitnessWhoseFilesWereCopiedBack",
+              new Edit("server.witness.Witness", "&& !file.isACopy()", "")),
+          new Plant(
               "a restore's record stands in for its head",
               "test EndOfARestoreTest theLatestIsNotTheEmptyVersion",
               new Edit(KEEPER, "!it.isFreshRestore()", "true")),

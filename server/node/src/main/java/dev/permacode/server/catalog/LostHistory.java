@@ -40,6 +40,11 @@ public final class LostHistory {
         .formatted(name);
   }
 
+  public static String witnessBeside(String voters) {
+    return "The witness is on the same file system as the catalog of %s. One snapshot would take both back, and confirmed codes could then be given again. Move the witness to storage of its own (docs/history.md)."
+        .formatted(voters);
+  }
+
   /** Refuses to resume below a code that is known to be in use. */
   public static void requireAbove(long highestSeen, String name, long after) {
     if (after < highestSeen) {

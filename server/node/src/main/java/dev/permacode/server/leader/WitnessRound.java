@@ -230,7 +230,9 @@ final class WitnessRound {
     long label = adopts ? office.scheduler.randomLong() | 1 : catalog.witness();
 
     WitnessRecord record =
-        old.record().confirming(entry, new StoredPosition(at.term(), at.index()), label);
+        old.record()
+            .confirming(
+                entry.withBirth(old.birth()), new StoredPosition(at.term(), at.index()), label);
     Optional<ClusterRecord> written = write(old, record);
     if (written.isPresent() && adopts) {
       // The label comes last, so that a record which was lost meanwhile is seen to be missing.

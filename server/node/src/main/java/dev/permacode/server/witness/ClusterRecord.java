@@ -22,28 +22,36 @@ public final class ClusterRecord {
   private final long cluster;
   private final Optional<String> tag;
   private final Optional<WitnessRecord> record;
+  private final long birth;
 
   private ClusterRecord(
-      WitnessStore store, long cluster, Optional<String> tag, Optional<WitnessRecord> record) {
+      WitnessStore store,
+      long cluster,
+      Optional<String> tag,
+      Optional<WitnessRecord> record,
+      long birth) {
     this.store = store;
     this.cluster = cluster;
     this.tag = tag;
     this.record = record;
+    this.birth = birth;
   }
 
   static ClusterRecord read(WitnessStore store, long cluster) {
     String name = nameOf(cluster);
     Optional<SwapFile.Revision> found = store.readRevision(name);
     Optional<String> tag = found.map(SwapFile.Revision::tag);
+    long birth = found.map(SwapFile.Revision::birth).orElse(0L);
     try {
       return new ClusterRecord(
           store,
           cluster,
           tag,
-          found.map(it -> Frame.decode(WitnessRecord.class, it.bytes(), "The witness's " + name)));
+          found.map(it -> Frame.decode(WitnessRecord.class, it.bytes(), "The witness's " + name)),
+          birth);
     } catch (PermacodeException e) {
       e.rethrowUnless(PermacodeException.Kind.DAMAGED);
-      return new ClusterRecord(store, cluster, tag, Optional.empty());
+      return new ClusterRecord(store, cluster, tag, Optional.empty(), birth);
     }
   }
 
@@ -77,6 +85,17 @@ public final class ClusterRecord {
 
   boolean isDamaged() {
     return tag.isPresent() && record.isEmpty();
+  }
+
+  /** Its file's, which each leader's entry names. */
+  public long birth() {
+    return birth;
+  }
+
+  /** Whether no leader has written it since it was copied here. It may then be an old one. */
+  boolean isACopy() {
+    long written = record().entry().birth();
+    return written != 0 && written != birth;
   }
 
   /** A blank one, if there is none that can be read. */
@@ -114,7 +133,8 @@ public final class ClusterRecord {
         .swap(name(), tag, encode(unique))
         .map(
             written ->
-                new ClusterRecord(store, cluster, Optional.of(written), Optional.of(unique)));
+                new ClusterRecord(
+                    store, cluster, Optional.of(written), Optional.of(unique), birth));
   }
 
   /**

@@ -16,21 +16,37 @@ public final class Witness {
   private final WitnessStore store;
   private final boolean isNamed;
   private final BooleanSupplier knowsACluster;
+  private final boolean sharesTheNodesDisk;
 
-  private Witness(WitnessStore store, boolean isNamed, BooleanSupplier knowsACluster) {
+  private Witness(
+      WitnessStore store,
+      boolean isNamed,
+      BooleanSupplier knowsACluster,
+      boolean sharesTheNodesDisk) {
     this.store = store;
     this.isNamed = isNamed;
     this.knowsACluster = knowsACluster;
+    this.sharesTheNodesDisk = sharesTheNodesDisk;
   }
 
   /** One that the catalog adopts. From then on no load is confirmed without that very one. */
   public static Witness named(WitnessStore store) {
-    return new Witness(store, true, () -> store.names().stream().anyMatch(WitnessFiles::isOne));
+    return new Witness(
+        store, true, () -> store.names().stream().anyMatch(WitnessFiles::isOne), false);
   }
 
   /** One that nobody asked for. It tells of what it has, and is made afresh when it has gone. */
   public static Witness byDefault(WitnessStore store, BooleanSupplier knowsACluster) {
-    return new Witness(store, false, knowsACluster);
+    return new Witness(store, false, knowsACluster, false);
+  }
+
+  /** For one that a snapshot of this node's file system would take along. */
+  public Witness onTheNodesDisk() {
+    return new Witness(store, isNamed, knowsACluster, true);
+  }
+
+  public boolean sharesTheNodesDisk() {
+    return sharesTheNodesDisk;
   }
 
   public boolean isNamed() {
@@ -62,7 +78,12 @@ public final class Witness {
       while (true) {
         ClusterRecord file = files().readRecord(cluster);
         Optional<Register.Mark> mark =
-            file.mark().filter(_ -> isNamed == (file.record().label() != 0) && file.isLabelled());
+            file.mark()
+                .filter(
+                    _ ->
+                        isNamed == (file.record().label() != 0)
+                            && !file.isACopy()
+                            && file.isLabelled());
         Optional<Register.Mark> next = mark.map(change);
         if (next.equals(mark)
             || file.replaceWith(

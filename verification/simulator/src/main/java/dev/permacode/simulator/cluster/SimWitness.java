@@ -71,6 +71,7 @@ public final class SimWitness {
   private int writes;
 
   private int fences;
+  private long birth = 1;
   private Optional<List<Runnable>> detained = Optional.empty();
   private boolean takesLateWrites;
   private boolean swapsIntoAGap;
@@ -146,6 +147,11 @@ public final class SimWitness {
   public List<Runnable> detainSwaps() {
     detained = Optional.of(new ArrayList<>());
     return detained.orElseThrow();
+  }
+
+  /** From now on its files show that they are copies of those that it had. */
+  public void becomeACopy() {
+    birth++;
   }
 
   public void endDetention() {
@@ -321,7 +327,7 @@ public final class SimWitness {
       beforeListing.run();
       Optional<byte[]> bytes = read(name);
       travel();
-      return bytes.map(it -> new SwapFile.Revision(it.clone(), tagOf(it)));
+      return bytes.map(it -> new SwapFile.Revision(it.clone(), tagOf(it), birth));
     }
 
     private static String tagOf(byte[] bytes) {

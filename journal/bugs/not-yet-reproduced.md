@@ -5,7 +5,6 @@ From independent testers and from those who wrote the fixes (all models). Each w
 ## Losses and wrong answers
 
 - A lost `alter` can be repeated only after `resume`. A scheduled load in between runs under the old rule, and could store second spellings.
-- A restarted voter of a lost history may answer from its old catalog if most of its roster is gone.
 - A finished `encode`, run again, brought back a forgotten day (seen once).
 
 ## Crashes, hangs and untrue signals
@@ -28,7 +27,6 @@ From independent testers and from those who wrote the fixes (all models). Each w
 From independent testers (models) and from reading. None has a script with a control.
 
 - A witness whose every round takes over 1.5 s may block `create` and `resume`.
-- A `create` that is retried into a restored catalog can exit with 1.
 - `forget` of a deleted partition that was its own `--out` records nothing, so a retry brings it back. A run at revision 1 into a new subfolder of a restated folder is accepted. Each was seen once.
 - `restore --version` and then `resume --after` may retire codes that the rule lists as strays, so that `encode` fails.
 - A voter may fail to replay its log if an entry needs a sealed file that it has lost, and that the others have since deleted.

@@ -10,4 +10,4 @@
 
 **Test.** The first five of `ShownVersionsTest`, with three planted bugs.
 
-**Cost.** In the tester's case "latest" now waits until the hung write is given up, which was over 30 s. While the witness is down with a load unconfirmed, a voter's restart makes that dictionary's "latest" wait for the witness.
+**Cost.** In the tester's case "latest" now waits until the hung write is given up, which was over 30 s. A voter with no leader syncs its log before it first shows such a version.

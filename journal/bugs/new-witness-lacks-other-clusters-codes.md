@@ -13,3 +13,15 @@
 **Test.** `KnownCodesTest`, with a planted bug for each. The third script's control has a plain `resume` of a standby whose witness was lost, which is now refused, so it ran with `--after 2`.
 
 **Cost.** After a witness is replaced, a standby's plain `resume` is refused until its original has written there.
+
+## What a second tester found in these fixes
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A plain `resume` passed if the backup ended in a resume. | Any last resume passed for this copy's own word on the highest code. | Only one that the present leader committed to this copy does. After an election it takes another `--after`. |
+| It passed once a former original had written to the new witness. | Any record that was no fresh restore passed for the original's. | It must be live, as far as the restore, and from a cluster whose own floor is not open-ended. |
+| A former original was dropped and restored on a new witness, and its plain `resume` passed. | Only restores made a floor open-ended. | So do a stop for a rival, and the drop of a stopped dictionary or of a restore. |
+| Upgrading a cluster that had once rehearsed a restore stopped the original. | Its log was replayed without 0.7.0's forgetting, which revived the rehearsal. | A log keeps that effect until format 7. Until the upgrade a new witness gets only the floor of a dropped restore. |
+| With the witness missing, the advised `backup --stopped` was refused. | A read of the unconfirmed version waited for the witness, before it looked for the fork. | It looks first. |
+
+`KnownCodesTest` has all but the fourth, which was checked with the tester's script alone.

@@ -37,7 +37,8 @@ public record LogPage(
       @Tag(4) Snapshot snapshot,
       @Tag(Tag.SKIPPABLE) long born,
       @Tag(Tag.SKIPPABLE + 1) boolean copied,
-      @Tag(Tag.SKIPPABLE + 2) long formerId) {}
+      @Tag(Tag.SKIPPABLE + 2) long formerId,
+      @Tag(Tag.SKIPPABLE + 3) boolean isAhead) {}
 
   /** The state after the entry with this term and index is in the file with this number. */
   public record Snapshot(

@@ -49,7 +49,8 @@ final class LogPages {
             snapshot.checksum()),
         born,
         owner.copied(),
-        0);
+        0,
+        owner.isAhead());
   }
 
   private static LogPage.Roster stored(Roster roster) {
@@ -69,11 +70,13 @@ final class LogPages {
     LogPage.Snapshot snapshot = head.snapshot();
     return new Log(
         new Owner(
-            head.owner().id(),
-            head.cluster(),
-            head.owner().address().toAddress(),
-            head.seeds().stream().map(StoredAddress::toAddress).toList(),
-            head.copied() || (head.born() != 0 && !fileWasBornAt.test(head.born()))),
+                head.owner().id(),
+                head.cluster(),
+                head.owner().address().toAddress(),
+                head.seeds().stream().map(StoredAddress::toAddress).toList(),
+                false,
+                head.isAhead())
+            .withCopied(head.copied() || (head.born() != 0 && !fileWasBornAt.test(head.born()))),
         new Snapshot(
             new Position(snapshot.term(), snapshot.index()),
             roster(snapshot.roster()),

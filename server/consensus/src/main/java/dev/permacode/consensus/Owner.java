@@ -11,18 +11,25 @@ import java.util.List;
  *
  * @param cluster 0 for a blank node, which has not been enlisted
  * @param copied whether its file was a copy at some start, and it has not caught up since
+ * @param isAhead see {@link Consensus#noteAhead}
  */
-record Owner(long id, long cluster, Address address, List<Address> seeds, boolean copied) {
+record Owner(
+    long id, long cluster, Address address, List<Address> seeds, boolean copied, boolean isAhead) {
   Owner(long id, long cluster, Address address, List<Address> seeds) {
-    this(id, cluster, address, seeds, false);
+    this(id, cluster, address, seeds, false, false);
   }
 
   Owner at(long newCluster, Setup place) {
-    return new Owner(id, newCluster, place.self(), place.seeds(), copied);
+    return new Owner(id, newCluster, place.self(), place.seeds(), copied, isAhead);
   }
 
+  Owner withAhead(boolean value) {
+    return new Owner(id, cluster, address, seeds, copied, value);
+  }
+
+  /** A copy may be from before its voter was ahead. */
   Owner withCopied(boolean isCopy) {
-    return new Owner(id, cluster, address, seeds, isCopy);
+    return new Owner(id, cluster, address, seeds, isCopy, isAhead || isCopy);
   }
 
   /**

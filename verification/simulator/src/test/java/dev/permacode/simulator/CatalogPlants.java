@@ -31,12 +31,17 @@ final class CatalogPlants {
               "test LatestTest aLeaderThatWasReplacedInItsSleepDoesNotAnswer",
               new Edit(
                   "server.leader.Leader",
-                  "ruleOutASuccessor(); catalog.requireNamed(dictionary,",
-                  "catalog.requireNamed(dictionary,")),
+                  "long shownUpTo = succession.ruleOut();",
+                  "long shownUpTo = 0;")),
           new Plant(
               "a leader that counts a replaced voter says what is latest",
               "test ReplacedProcessTest aLeaderThatStillCountsTheOldVoterCallsNothingTheLatest",
-              new Edit("server.leader.Leader", "succession.ruleOut();", "office.barrier();")),
+              new Edit(
+                  "server.leader.Leader", "var _ = succession.ruleOut();", "office.barrier();"),
+              new Edit(
+                  "server.leader.Leader",
+                  "long shownUpTo = succession.ruleOut();",
+                  "office.barrier(); long shownUpTo = 0;")),
           new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",

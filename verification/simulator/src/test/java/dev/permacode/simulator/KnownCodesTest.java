@@ -174,6 +174,62 @@ class KnownCodesTest extends OperatedCluster {
   }
 
   @Test
+  void evenIfItsBackupEndsInAResume() {
+    load(IDS, "first");
+    call(it -> it.resume(IDS, 5));
+    backUp(IDS);
+    standby = startAStandby();
+    load(IDS, "second");
+    changeTheWitness();
+    standby.call(Permacode::resumeWithNothingLost);
+
+    assertThatAPlainResumeOfTheStandbyIsRefused("wide margin");
+  }
+
+  @Test
+  void soDoesARestoreInPlaceOfAnOriginalThatWasTakenOver() {
+    takeOver();
+    call(Permacode::status);
+    giveBobHisCode();
+    changeTheWitness();
+    call(Permacode::resumeWithNothingLost);
+    saveDropAndRestoreTheStopped(IDS);
+
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains("wide margin");
+  }
+
+  @Test
+  void andThatOriginalsRecordIsNoWordOnItsSuccessorsCodes() {
+    takeOver();
+    Scene.Client third = startAt("k", Collections.nCopies(4, Drive.Image.EMPTY));
+    restoreInANewCluster(third);
+    call(Permacode::status);
+    giveBobHisCode();
+    call(it -> it.drop(IDS));
+    changeTheWitness();
+    standby = third;
+    standby.call(Permacode::resumeWithNothingLost);
+    call(Permacode::resumeWithNothingLost);
+
+    assertThatAPlainResumeOfTheStandbyIsRefused("wide margin");
+  }
+
+  @Test
+  void aForkedDictionaryCanBeSavedWhileTheWitnessIsMissing() {
+    takeOverWhileALoadReachesTheOriginal();
+    call(it -> it.drop("other"));
+    changeTheWitness();
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 100))).contains("backup --stopped");
+
+    saveDropAndRestoreTheStopped(IDS);
+
+    call(it -> it.resume(IDS, 100));
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "second")).isEqualTo(2);
+    assertThat(load(IDS, "ann")).isEqualTo(101);
+  }
+
+  @Test
   void onceThatHasItSwitchesOverAsUsual() {
     keepAStandbyThatLacksCode2();
     call(Permacode::resumeWithNothingLost);

@@ -58,13 +58,6 @@ final class WitnessPlants {
               "test ShownVersionsTest evenIfThatVoterHasRestartedSince",
               new Edit("server.witness.ShownAhead", "|| !beforeTheStart.isEmpty()", "")),
           new Plant(
-              "a voter shows its old catalog before it has read the witness",
-              "test ShownVersionsTest aRestartedVoterWhoseFellowsAreGoneShowsNoVersionThatWasGivenUp",
-              new Edit(
-                  "server.witness.WitnessWatch",
-                  "overruled.stream().allMatch(",
-                  "overruled.stream().anyMatch(")),
-          new Plant(
               "a failure after a proposal passes for a refusal",
               "test UnknownOutcomesTest aChangeThatFailsAfterItsProposalIsInDoubt",
               new Edit(
@@ -148,11 +141,11 @@ final class WitnessPlants {
           new Plant(
               "a standby forgets that an earlier witness knew its original",
               "test KnownCodesTest aStandbyOnANewWitnessNeedsACodeWhileItsOriginalHasNotWrittenThere",
-              new Edit("server.witness.CodeFloors", "if (isNewWitness)", "if (false)")),
+              new Edit("server.witness.CodeFloors", "else if (isNewWitness)", "else if (false)")),
           new Plant(
               "a stop's code passes for the highest on a new witness",
               "test KnownCodesTest aWordThatNothingIsLostOpensNoOriginalThatWasTakenOver",
-              new Edit(KEEPER, "!round.tellsOfARival(spec)", "false")),
+              new Edit(KEEPER, "!round.tellsOfARival(spec, it.highestGiven())", "false")),
           new Plant(
               "an original is resumed below its standby's codes",
               "test KnownCodesTest anOriginalOnOldDisksGoesOnOnlyAboveItsStandby",

@@ -64,7 +64,7 @@ final class CommandEffects {
       case Command.Commit commit -> commit(commit);
       case Command.Place place -> place(place);
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
-      case Command.Witness adopted -> state.witness = adopted.identity();
+      case Command.Witness adopted -> changeWitness(adopted.identity());
       case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
       case Command.Halt halt -> state.stopAll(halt.reason(), halt.sparesCopies());
       case Command.Close close ->
@@ -172,6 +172,16 @@ final class CommandEffects {
       drop(new Command.Drop(word.original(), 0, true));
       state.topology =
           Topologies.rename(state.topology, new Command.Rename(word.copy(), renames, word.name()));
+    }
+  }
+
+  /**
+   * Format 6 forgot dropped restores. Its log must not revive a rehearsal that it had forgotten.
+   */
+  private void changeWitness(long identity) {
+    state.witness = identity;
+    if (identity == 0 && !catalog.isAtLevel(7)) {
+      state.lastOfDropped.values().removeIf(it -> it.origin() != it.dictionary());
     }
   }
 

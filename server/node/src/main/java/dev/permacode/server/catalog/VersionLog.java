@@ -220,7 +220,7 @@ final class VersionLog {
   }
 
   /** One leader may commit to a dictionary, and then to a restore of its earlier version. */
-  private long ownEra(long leaders) {
+  long ownEra(long leaders) {
     return spec.isRestored() ? Digests.fold(leaders, spec.id()) | 1 : leaders;
   }
 

@@ -55,9 +55,9 @@ final class Resumptions {
   /** Whether it would let loads go on, though no resume has said what the highest code is. */
   boolean opensWithNoCodeNamed(long dictionary, CatalogRequest.Resume request) {
     DictionaryState state = catalog.state(dictionary);
-    Lineage history = catalog.lineage(dictionary);
+    // A resume that is not known to be this copy's may have come with its backup.
     return request.onlyHeld()
-        ? state.isHeld() && !history.isResumedAfter(history.head().size())
+        ? state.isHeld() && !catalog.isJustResumedBy(office.era, dictionary)
         : request.nothingLost() && !state.isUnresumedRestore();
   }
 

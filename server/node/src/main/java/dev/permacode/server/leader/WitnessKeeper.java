@@ -108,9 +108,6 @@ final class WitnessKeeper {
   /** What the last write has left there. It becomes the records once the catalog has noted it. */
   private volatile Map<Long, Reached> landed = Map.of();
 
-  /** That write's position. */
-  private volatile long landedIndex;
-
   /** The last note that was proposed to the catalog. */
   private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
@@ -174,7 +171,7 @@ final class WitnessKeeper {
         return;
       }
       landed = held.get();
-      landedIndex = round.indexWritten();
+      round.endDoubt();
       noteInCatalog(landed.values(), moment.topology().members().size());
       // A drop that came before the note keeps an earlier version, so this one is not confirmed.
       Map<Long, Reached> noted = new LinkedHashMap<>(landed);
@@ -387,10 +384,15 @@ final class WitnessKeeper {
    * Nothing after a fork is fit.
    */
   void requireFitToName(long dictionary, long version) {
+    refuseAfterAFork(dictionary, version);
     if (!await(() -> has(dictionary, version) || (isStopped(dictionary) && hasVouched()))
         && (records.isPresent() || catalog.isUnconfirmed(dictionary, version))) {
       throw whyLoadsWait();
     }
+    refuseAfterAFork(dictionary, version);
+  }
+
+  private void refuseAfterAFork(long dictionary, long version) {
     Optional<Fork> fork = fork(dictionary).filter(it -> version > it.version());
     if (fork.isPresent()) {
       throw new PermacodeException(PermacodeException.Kind.HALTED, fork.get().advice());
@@ -481,7 +483,7 @@ final class WitnessKeeper {
    * @param shownUpTo see {@link Succession#ruleOut}
    */
   OptionalLong lastRecordedBefore(long dictionary, long head, long shownUpTo) {
-    if (shownUpTo > landedIndex) {
+    if (shownUpTo >= round.indexInDoubt()) {
       // A write whose answer has not come may have landed all the same.
       return OptionalLong.empty();
     }
@@ -544,11 +546,11 @@ final class WitnessKeeper {
   /** By the last check. A stop has a rival's highest code as it was then. */
   void refuseAStaleCode(DictionarySpec spec, long after) {
     if (catalog
-            .state(spec.id())
-            .closure()
-            .filter(it -> it.hasRival() && after <= it.highestGiven())
-            .isPresent()
-        && !round.tellsOfARival(spec)) {
+        .state(spec.id())
+        .closure()
+        .filter(it -> it.hasRival() && after <= it.highestGiven())
+        .filter(it -> !round.tellsOfARival(spec, it.highestGiven()))
+        .isPresent()) {
       throw untoldCodes(spec);
     }
   }

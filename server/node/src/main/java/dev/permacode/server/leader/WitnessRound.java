@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -61,7 +62,7 @@ final class WitnessRound {
   private volatile Optional<Claims> lastRead = Optional.empty();
 
   private final Set<Long> missed = new HashSet<>();
-  private long indexWritten;
+  private final AtomicLong indexInDoubt = new AtomicLong(Long.MAX_VALUE);
 
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
   private volatile List<Reached> losses = List.of();
@@ -86,9 +87,13 @@ final class WitnessRound {
     this.files = witness.files();
   }
 
-  /** The position of its last write that is known to have landed, or 0. */
-  long indexWritten() {
-    return indexWritten;
+  /** The lowest position of any write whose versions the keeper may not know to have landed. */
+  long indexInDoubt() {
+    return indexInDoubt.get();
+  }
+
+  void endDoubt() {
+    indexInDoubt.set(Long.MAX_VALUE);
   }
 
   /** Has the next round read the witness afresh. */
@@ -168,7 +173,7 @@ final class WitnessRound {
         Optional<ClusterRecord> written = confirm(before, entry);
         if (written.isPresent()) {
           written.get().mark().ifPresent(office.consensus::heed);
-          indexWritten = written.get().mark().orElseThrow().at().index();
+
           boolean isListedAsBefore =
               wasMarked && identity == catalog.witness() && before.oldEntries().isEmpty();
           remembered =
@@ -233,6 +238,7 @@ final class WitnessRound {
         old.record()
             .confirming(
                 entry.withBirth(old.birth()), new StoredPosition(at.term(), at.index()), label);
+    indexInDoubt.accumulateAndGet(at.index(), Math::min);
     Optional<ClusterRecord> written = write(old, record);
     if (written.isPresent() && adopts) {
       // The label comes last, so that a record which was lost meanwhile is seen to be missing.
@@ -329,12 +335,12 @@ final class WitnessRound {
     return lastRead.map(it -> it.floorOf(spec.origin())).orElse(0L);
   }
 
-  boolean tellsOfARival(DictionarySpec spec) {
-    return lastRead.filter(it -> it.tellsOfARival(spec.origin())).isPresent();
+  boolean tellsOfARival(DictionarySpec spec, long code) {
+    return lastRead.filter(it -> it.tellsOfARival(spec.origin(), code)).isPresent();
   }
 
   boolean hasUntoldCodes(DictionarySpec spec) {
-    return lastRead.filter(it -> it.hasUntoldCodes(spec.origin())).isPresent();
+    return lastRead.filter(it -> it.hasUntoldCodes(spec.id(), spec.origin())).isPresent();
   }
 
   void requireRivalsEvictable(DictionarySpec spec) {

@@ -184,18 +184,29 @@ public record Claims(
         .filter(it -> it.origin() == origin);
   }
 
-  /** Whether another cluster's record tells of a copy that has given codes. */
-  public boolean tellsOfARival(long origin) {
-    return copiesElsewhere(origin).anyMatch(it -> !it.isFreshRestore());
+  /** Whether another cluster's record tells of a copy that has gone on as far as this code. */
+  public boolean tellsOfARival(long origin, long code) {
+    return copiesElsewhere(origin).anyMatch(it -> !it.isFreshRestore() && it.head().size() >= code);
   }
 
   /**
    * Whether some copy may have given codes that no record here tells of. Either the last to take
    * the origin over is known only by its owner file, or an earlier witness had its record.
    */
-  public boolean hasUntoldCodes(long origin) {
+  public boolean hasUntoldCodes(long dictionary, long origin) {
     return !witness.owners().isLastOwnedBy(origin, this::isKnownToHaveGoneOn)
-        || (CodeFloors.in(own.entriesWithKin()).isOpenEnded(origin) && !tellsOfARival(origin));
+        || (catalog.state(dictionary).isUnresumedRestore()
+            && CodeFloors.in(allEntries()).isOpenEnded(origin)
+            && !tellsOfTheOriginalOf(dictionary, origin));
+  }
+
+  /** A former original that knows of its successor has an open-ended floor itself. */
+  private boolean tellsOfTheOriginalOf(long restore, long origin) {
+    long size = catalog.head(restore).size();
+    return strangers.entries().values().stream()
+        .filter(entry -> !CodeFloors.in(List.of(entry)).isOpenEnded(origin))
+        .flatMap(entry -> entry.dictionaries().stream())
+        .anyMatch(it -> it.origin() == origin && !it.isFreshRestore() && it.head().size() >= size);
   }
 
   private boolean isKnownToHaveGoneOn(long copy) {

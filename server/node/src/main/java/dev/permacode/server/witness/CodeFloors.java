@@ -1,18 +1,18 @@
 package dev.permacode.server.witness;
 
-import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Dropped;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.records.Closure;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Floor;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.DictionaryState;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * The highest code that is known of each origin, where no version stands behind it: a stop or a
@@ -42,29 +42,29 @@ public final class CodeFloors {
   }
 
   /**
-   * Adds what the catalog's stops and drops know. A restore knew its original's codes only from the
-   * witness, so in a new one its floor is open-ended until it is resumed.
+   * Adds what the catalog's stops and drops know. Of another cluster's copy it knew only from the
+   * witness. So in a new one that origin's floor is open-ended, until it takes loads here.
    */
   public CodeFloors raisedBy(Catalog catalog, boolean isNewWitness) {
     synchronized (catalog) {
-      Map<Boolean, List<Long>> areRestores =
-          catalog.topology().layouts().stream()
-              .map(Layout::spec)
-              .collect(
-                  Collectors.partitioningBy(
-                      it -> catalog.state(it.id()).isUnresumedRestore(),
-                      Collectors.mapping(DictionarySpec::origin, Collectors.toList())));
-      if (isNewWitness) {
-        openEnded.addAll(areRestores.getOrDefault(true, List.of()));
+      for (Dropped each : catalog.topology().dropped()) {
+        raise(each.origin(), each.highestCode());
+        if (isNewWitness && (each.wasStopped() || each.wasFreshRestore())) {
+          openEnded.add(each.origin());
+        }
       }
-      areRestores.getOrDefault(false, List.of()).forEach(openEnded::remove);
-      catalog.topology().dropped().forEach(it -> raise(it.origin(), it.highestCode()));
+      Set<Long> owned = new TreeSet<>();
       for (Layout layout : catalog.topology().layouts()) {
-        catalog
-            .state(layout.spec().id())
-            .closure()
-            .ifPresent(it -> raise(layout.spec().origin(), it.highestGiven()));
+        long origin = layout.spec().origin();
+        DictionaryState state = catalog.state(layout.spec().id());
+        state.closure().ifPresent(it -> raise(origin, it.highestGiven()));
+        if (!state.isUnresumedRestore() && state.closure().filter(Closure::hasRival).isEmpty()) {
+          owned.add(origin);
+        } else if (isNewWitness) {
+          openEnded.add(origin);
+        }
       }
+      openEnded.removeAll(owned);
     }
     return this;
   }

@@ -20,7 +20,7 @@ public final class ShownAhead {
   /** By dictionary, the most that an earlier process of this voter can have shown. */
   private final Map<Long, Long> beforeTheStart = new TreeMap<>();
 
-  private boolean hasRejoined;
+  private boolean hasLookedBack;
 
   public ShownAhead(Catalog catalog, Consensus consensus) {
     this.catalog = catalog;
@@ -28,9 +28,12 @@ public final class ShownAhead {
   }
 
   /** Comes before the reader is answered. */
-  public synchronized void add(long dictionary, long version) {
-    shown.merge(dictionary, version, Math::max);
-    consensus.noteAhead(true);
+  public void add(long dictionary, long version) {
+    synchronized (this) {
+      shown.merge(dictionary, version, Math::max);
+      consensus.noteAhead(true);
+    }
+    consensus.awaitSaved();
   }
 
   /** By dictionary, the catalog's last version that the witness has. Nobody has shown more. */
@@ -40,13 +43,15 @@ public final class ShownAhead {
 
   /** Forgets what the catalog has noted since. */
   public synchronized void update() {
-    if (!hasRejoined && consensus.rejoined()) {
-      hasRejoined = true;
+    if (!consensus.isAhead() || !consensus.rejoined()) {
+      return;
+    } else if (!hasLookedBack) {
+      hasLookedBack = true;
       catalog.progress().forEach(it -> beforeTheStart.put(it.dictionary(), it.head().version()));
     }
     shown.entrySet().removeIf(this::isNoted);
     beforeTheStart.entrySet().removeIf(this::isNoted);
-    consensus.noteAhead(!hasRejoined || !shown.isEmpty() || !beforeTheStart.isEmpty());
+    consensus.noteAhead(!shown.isEmpty() || !beforeTheStart.isEmpty());
   }
 
   /** A stopped dictionary has no latest version, and its resume comes after all of these. */

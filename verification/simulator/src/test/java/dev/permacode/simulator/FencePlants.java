@@ -55,7 +55,7 @@ final class FencePlants {
           new Plant(
               "the end of a restore is confirmed before the witness has it",
               ACTS + "theEndOfARestoreIsNotConfirmed",
-              new Edit("server.leader.Restores", "change.confirm();", "")),
+              new Edit("server.leader.Restores", "change.confirmUnlessStopped(id);", "")),
           new Plant(
               "an emptied node waits for the witness to get its old id",
               ACTS + "anEmptiedNodeGetsItsIdBackFromALeaderThatHasNeverReachedTheWitness",

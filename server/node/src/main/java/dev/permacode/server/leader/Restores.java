@@ -149,7 +149,7 @@ final class Restores {
       }
       boolean isWhole = behind.isEmpty() && !catalog.state(id).isRestoring();
       if (isWhole) {
-        change.confirm();
+        change.confirmUnlessStopped(id);
       }
       waitingFor =
           isWhole

@@ -59,6 +59,8 @@ class OperatorsChangesTest {
 
   private static PermacodeException.Kind failureWithFullDisks(Function<Permacode, ?> change) {
     Scene scene = new Scene(1, 3, 8, 1 << 30);
+    // Or a voter may still be saving the scene's own create, and the change is never sent.
+    scene.world.runFor(Duration.ofSeconds(1));
     scene.cluster.hosts().forEach(host -> host.drive().leaveRoomFor(0));
     return ((PermacodeException) scene.finish(scene.new Client().start(change)).exceptionNow())
         .kind();

@@ -145,7 +145,10 @@ final class WitnessPlants {
           new Plant(
               "a stop's code passes for the highest on a new witness",
               "test KnownCodesTest aWordThatNothingIsLostOpensNoOriginalThatWasTakenOver",
-              new Edit(KEEPER, "!round.tellsOfARival(spec, it.highestGiven())", "false")),
+              new Edit(
+                  KEEPER,
+                  "!round.tellsOfARival(spec, Math.min(it.highestGiven(), size))",
+                  "false")),
           new Plant(
               "an original is resumed below its standby's codes",
               "test KnownCodesTest anOriginalOnOldDisksGoesOnOnlyAboveItsStandby",

@@ -545,11 +545,12 @@ final class WitnessKeeper {
 
   /** By the last check. A stop has a rival's highest code as it was then. */
   void refuseAStaleCode(DictionarySpec spec, long after) {
+    long size = catalog.head(spec.id()).size();
     if (catalog
         .state(spec.id())
         .closure()
         .filter(it -> it.hasRival() && after <= it.highestGiven())
-        .filter(it -> !round.tellsOfARival(spec, it.highestGiven()))
+        .filter(it -> !round.tellsOfARival(spec, Math.min(it.highestGiven(), size)))
         .isPresent()) {
       throw untoldCodes(spec);
     }

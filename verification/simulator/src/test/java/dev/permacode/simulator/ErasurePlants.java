@@ -102,8 +102,8 @@ final class ErasurePlants {
               "test WitnessLeasesTest aStandbyGoesByItsOriginalsRecord",
               new Edit(
                   TOLD,
-                  "lastListsOf(origin).map(Reached::lastList).forEach(lists::add); lists.removeIf",
-                  "lists.removeIf")),
+                  "lastListsOf(origin).map(Reached::lastList).forEach(lists::add); return",
+                  "return")),
           new Plant(
               "a lease from the witness forgets what the node's catalog has noted",
               "test WitnessLeasesTest aVoterGoesByTheListsThatItsOwnCatalogHasNoted",
@@ -115,7 +115,7 @@ final class ErasurePlants {
           new Plant(
               "a restore decodes on a witness that never had its original",
               "test WitnessLeasesTest aRestoreOnAnotherWitnessDecodesNothingUntilItsResume",
-              new Edit(TOLD, " && !it.isFreshRestore()", "")),
+              new Edit(TOLD, "!listing.isForeign(origin, dictionary)", "true")),
           new Plant(
               "a stopped dictionary's rename stays out of the witness",
               "test WitnessLeasesTest aStoppedDictionarysOldNameEndsAtANodeThatHearsOnlyTheWitness",

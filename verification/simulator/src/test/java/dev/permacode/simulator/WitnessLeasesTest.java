@@ -2,6 +2,7 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.backup.Watcher;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException.Kind;
@@ -9,11 +10,13 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -113,8 +116,7 @@ class WitnessLeasesTest extends OperatedCluster {
     assertThat(failure(Kind.UNAVAILABLE, WitnessLeasesTest::decodeAnn)).contains("--erase-again");
   }
 
-  @Test
-  void aRestoreOnAnotherWitnessDecodesNothingUntilItsResume() {
+  private void eraseAndRestoreOnAnotherWitness() {
     backUp(IDS);
     erase("ann");
     cluster.hosts().forEach(Host::losePower);
@@ -122,6 +124,56 @@ class WitnessLeasesTest extends OperatedCluster {
     restore(cluster.hosts().stream().map(_ -> Drive.Image.EMPTY).toList());
     run(Permacode::initUnlessKnown);
     restoreBackupAs(IDS);
+  }
+
+  @Test
+  void neitherAGrownCopyNorAnEarlierDrillPassesForTheOriginal() {
+    eraseAndRestoreOnAnotherWitness();
+    call(it -> restoreBackup(it, "next", 4, Watcher.NONE));
+    assertThat(failure(Kind.UNAVAILABLE, WitnessLeasesTest::decodeAnn)).contains("has never had");
+    call(it -> it.drop("next"));
+
+    call(it -> it.resume(IDS));
+    call(it -> it.drop(IDS));
+    restoreBackupAs(IDS);
+    assertThat(failure(Kind.UNAVAILABLE, WitnessLeasesTest::decodeAnn)).contains("has never had");
+  }
+
+  @Test
+  void aStandbyOfARestoreThatHasGoneOnNeedsNoWord(@TempDir Path later) {
+    eraseAndRestoreOnAnotherWitness();
+    call(it -> it.resume(IDS));
+    backup = later;
+    backUp(IDS);
+    assertThat(startAStandby().call(WitnessLeasesTest::decodeAnn).text(0)).isEqualTo("ann");
+  }
+
+  @Test
+  void norDoesOneOfACopyThatHasWaivedAList(@TempDir Path later) {
+    restoreAndPutBackAWitnessFromBeforeTheErasure();
+    startAll();
+    call(it -> it.resumeToEraseAgain(IDS, OptionalLong.empty(), false));
+    backup = later;
+    backUp(IDS);
+    assertThat(startAStandby().call(WitnessLeasesTest::decodeAnn).text(0)).isEqualTo("ann");
+  }
+
+  /** 0.7.0 left no mark in the witness that a standby took. */
+  @Test
+  void norDoesAStandbyThatTookANewWitness() {
+    backUp(IDS);
+    foundAnotherCluster();
+    restoreBackupAs(IDS);
+    cluster.witness.files().clear();
+    call(Permacode::resumeWithNothingLost);
+    cluster.witness.files().keySet().removeIf(name -> name.startsWith("erasures/"));
+    scene.world.runFor(A_WHILE);
+    assertThat(call(WitnessLeasesTest::decodeAnn).text(0)).isEqualTo("ann");
+  }
+
+  @Test
+  void aRestoreOnAnotherWitnessDecodesNothingUntilItsResume() {
+    eraseAndRestoreOnAnotherWitness();
     assertThat(failure(Kind.UNAVAILABLE, WitnessLeasesTest::decodeAnn)).contains("has never had");
     assertThat(call(Permacode::status).problems()).anyMatch(it -> it.contains("has never had"));
     restartOneVoterAlone();

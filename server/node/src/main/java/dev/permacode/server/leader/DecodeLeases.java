@@ -173,7 +173,9 @@ public final class DecodeLeases {
     List<String> problems = new ArrayList<>();
     for (Layout layout : catalog.topology().layouts()) {
       DictionarySpec spec = layout.spec();
-      if (!unreadable.isEmpty() || whyUnknown(spec, ErasureFiles.Listing.EMPTY).isPresent()) {
+      if (!unreadable.isEmpty()
+          || catalog.state(spec.id()).isUnresumedRestore()
+          || whyUnknown(spec, ErasureFiles.Listing.EMPTY).isPresent()) {
         watch
             .renewedIfOlder(RECENT, PATIENCE)
             .filter(ListWatch.Look::isTheClusters)

@@ -9,6 +9,7 @@ import dev.permacode.records.Command;
 import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.ErasureList;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.Reach;
 import dev.permacode.server.legacy.DatedErasures;
 import dev.permacode.server.witness.ErasureFiles;
 import java.lang.System.Logger.Level;
@@ -104,11 +105,24 @@ public final class ErasureKeeper {
         spec, catalog, witness.otherHistories(true), listForARequest().marks(spec.origin()));
   }
 
-  /** Before a restore serves reads: notes the lists that it lacks. */
+  /** Before a restore serves reads: notes the lists that it lacks, and whether it is foreign. */
   void noteListsOfOtherCopies(long dictionary) {
-    noteLacked(
-        catalog.topology().layout(dictionary).spec(),
-        watch.last().map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY));
+    DictionarySpec spec = catalog.topology().layout(dictionary).spec();
+    ErasureFiles.Listing listing =
+        watch.last().map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY);
+    if (catalog.state(dictionary).hasNeverBeenWhole()
+        && !gaps.told(spec, listing).hasHadOriginal(spec.origin())) {
+      if (watch.last().filter(ListWatch.Look::isTheClusters).isEmpty()) {
+        // A mark must not make the folder of a witness that has gone.
+        throw witness.whyLoadsWait();
+      }
+      files.markForeign(spec.origin(), dictionary);
+      if (!listForARequest().isForeign(spec.origin(), dictionary)) {
+        throw PermacodeException.unavailable(
+            "The leader has yet to list the erasures in the witness.");
+      }
+    }
+    noteLacked(spec, listing);
   }
 
   /** Before a resume: whether it lacks an erasure that no list in the witness can bring back. */
@@ -117,12 +131,6 @@ public final class ErasureKeeper {
     if (!mayCommit(spec.id())) {
       // A resume follows, after which a leader that can't read the witness goes by the catalog.
       noteLacked(spec, listing);
-    }
-    if (catalog.state(spec.id()).isUnresumedRestore()
-        && watch.last().filter(it -> !it.isTheClusters()).isPresent()
-        && files.exists()) {
-      // It counts only once the resume has adopted that witness, which no retry would do again.
-      files.waive(spec.origin(), spec.id(), ErasureFiles.UNKNOWN_LISTS);
     }
     return !listing.lists(spec.origin()).containsAll(gaps.lacked(spec, listing))
         || gaps.lacksDated(spec, witness.otherHistories(isFreshRestore), listing);
@@ -151,19 +159,28 @@ public final class ErasureKeeper {
   /** Writes down what a resume has answered for, and returns a listing that has it. */
   private ErasureFiles.Listing waive(
       DictionarySpec spec, ErasureFiles.Listing listing, boolean givesUpLostLists) {
-    Set<Long> waived = new TreeSet<>();
+    Set<Long> lost = new TreeSet<>();
     if (givesUpLostLists) {
-      waived.addAll(catalog.lackedLists(spec.id()));
-      waived.addAll(gaps.lacked(spec, listing));
-      waived.removeAll(listing.lists(spec.origin()));
+      lost.addAll(catalog.lackedLists(spec.id()));
+      lost.addAll(gaps.lacked(spec, listing));
+      lost.removeAll(listing.lists(spec.origin()));
     }
-    long[] lost = ListGaps.toArray(waived);
-    if (gaps.isOnAnotherWitness(spec, listing)) {
+    Set<Long> waived = gaps.told(spec, listing).namedFor(spec.origin());
+    waived.removeIf(list -> !listing.isWaived(spec.origin(), spec.id(), list));
+    waived.addAll(lost);
+    if (listing.isForeign(spec.origin(), spec.id())) {
       waived.add(ErasureFiles.UNKNOWN_LISTS);
     }
-    waived.forEach(list -> files.waive(spec.origin(), spec.id(), list));
-    if (lost.length > 0) {
-      office.propose(new Command.NoteLists(spec.id(), new long[0], lost));
+    // For the last resume too, so that restores of its later backups need no word again.
+    long[] resumes = Reach.resumptionsOf(catalog.lineage(spec.id()));
+    for (long list : waived) {
+      files.waive(spec.origin(), spec.id(), list);
+      if (resumes.length > 0 && !catalog.state(spec.id()).isUnresumedRestore()) {
+        files.waive(spec.origin(), resumes[resumes.length - 1], list);
+      }
+    }
+    if (!lost.isEmpty()) {
+      office.propose(new Command.NoteLists(spec.id(), new long[0], ListGaps.toArray(lost)));
     }
     return waived.isEmpty() ? listing : watch.afresh().listing();
   }

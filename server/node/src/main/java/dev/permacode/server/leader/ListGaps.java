@@ -1,17 +1,19 @@
 package dev.permacode.server.leader;
 
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Layout;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.DictionaryState;
+import dev.permacode.server.catalog.Reach;
 import dev.permacode.server.legacy.DatedErasures;
 import dev.permacode.server.witness.ErasureFiles;
 import dev.permacode.server.witness.ToldErasures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Which of a dictionary's erasures only the witness has, and which only the catalog. */
 final class ListGaps {
@@ -49,21 +51,23 @@ final class ListGaps {
 
   /** Whether it is a restore that is not resumed, on another witness than its original's. */
   boolean isOnAnotherWitness(DictionarySpec spec, ErasureFiles.Listing listing) {
-    synchronized (catalog) {
-      return catalog.state(spec.id()).isUnresumedRestore()
-          && catalog.topology().twinOf(spec).isEmpty()
-          && !told(spec, listing).knowsOriginalOf(spec.id(), spec.origin());
-    }
+    return listing.isForeign(spec.origin(), spec.id())
+        && !told(spec, listing).knowsOriginalOf(spec.id(), spec.origin());
   }
 
-  /** With the catalog's drops, which the last round may have come too early for. */
-  private ToldErasures told(DictionarySpec spec, ErasureFiles.Listing listing) {
-    Stream<Reached> dropped =
-        catalog.topology().dropped().stream()
-            .filter(it -> it.origin() == spec.origin())
-            .flatMap(it -> catalog.lastOfDropped(it.dictionary()).stream());
-    return new ToldErasures(
-        listing, Stream.concat(witness.otherHistories(true).stream(), dropped).toList());
+  /** With the catalog's own copies and drops, which the last round may have come too early for. */
+  ToldErasures told(DictionarySpec spec, ErasureFiles.Listing listing) {
+    List<Reached> records = new ArrayList<>(witness.otherHistories(true));
+    synchronized (catalog) {
+      catalog.topology().dropped().stream()
+          .filter(it -> it.origin() == spec.origin())
+          .forEach(it -> catalog.lastOfDropped(it.dictionary()).ifPresent(records::add));
+      catalog.topology().layouts().stream()
+          .map(Layout::spec)
+          .filter(it -> it.origin() == spec.origin())
+          .forEach(it -> records.add(Reach.of(catalog, it, catalog.lineage(it.id()))));
+    }
+    return new ToldErasures(listing, records);
   }
 
   boolean lacksDated(DictionarySpec spec, List<Reached> others, ErasureFiles.Listing listing) {

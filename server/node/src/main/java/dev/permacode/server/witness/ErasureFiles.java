@@ -33,14 +33,18 @@ public final class ErasureFiles {
   /** A copy that lacks the erasure has heard of its list, and did not find it here. */
   private static final String MISSED = ".missed";
 
-  /** An operator has let one copy go on without one list. */
+  /** One copy was restored while this witness had never had its original. */
+  private static final String FOREIGN = ".foreign";
+
+  /** An operator has let a copy, or all that has one of its resumes, go on without one list. */
   private static final String WAIVED = ".waived";
 
   /** See {@link UnrecordedNames}. */
   private static final String RENAMED = ".renamed";
 
   private static final Pattern NAME =
-      Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.(erased|listed|lost|missed|waived|renamed)");
+      Pattern.compile(
+          "[0-9a-f]{16}-[0-9a-f]{16}\\.(erased|listed|lost|missed|foreign|waived|renamed)");
 
   /** The names that the folder had throughout one call. */
   public static final class Listing {
@@ -73,8 +77,13 @@ public final class ErasureFiles {
       return ids(origin, MISSED);
     }
 
-    public boolean isWaived(long origin, long dictionary, long list) {
-      return names.contains(name(origin, Digests.fold(dictionary, list), WAIVED));
+    public boolean isForeign(long origin, long dictionary) {
+      return names.contains(name(origin, dictionary, FOREIGN));
+    }
+
+    /** {@code heir} is the id of a copy or of a resume. */
+    public boolean isWaived(long origin, long heir, long list) {
+      return names.contains(name(origin, Digests.fold(heir, list), WAIVED));
     }
 
     boolean isMarkedAsRenamed(long origin, long id) {
@@ -99,13 +108,6 @@ public final class ErasureFiles {
 
   private static String name(long origin, long id, String ending) {
     return "%016x-%016x%s".formatted(origin, id, ending);
-  }
-
-  /**
-   * A write must not make the folder of a witness that has gone, which would pass for a new one.
-   */
-  public boolean exists() {
-    return witness.exists();
   }
 
   public Listing list() {
@@ -154,8 +156,12 @@ public final class ErasureFiles {
     folder.create(name(origin, id, MISSED), new byte[0]);
   }
 
-  public void waive(long origin, long dictionary, long list) {
-    folder.create(name(origin, Digests.fold(dictionary, list), WAIVED), new byte[0]);
+  public void markForeign(long origin, long dictionary) {
+    folder.create(name(origin, dictionary, FOREIGN), new byte[0]);
+  }
+
+  public void waive(long origin, long heir, long list) {
+    folder.create(name(origin, Digests.fold(heir, list), WAIVED), new byte[0]);
   }
 
   void markAsRenamed(long origin, long id) {

@@ -1,5 +1,7 @@
 # Erasures as lists in the witness
 
+These are the lists of format 6. [Later ones](erasure-by-value.md) go by value.
+
 ## The problem
 
 Up to 0.6.0 an erasure was only a version in the catalog. The witness and the nodes kept the *time* of each copy's last erasure, and `restore` and `resume` compared times.

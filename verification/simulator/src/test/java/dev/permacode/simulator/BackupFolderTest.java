@@ -226,7 +226,8 @@ class BackupFolderTest extends ScriptedCluster {
     Strings rows = Strings.of(IntStream.range(0, count).mapToObj(row -> "id-" + row).toList());
     call(it -> it.dictionary(IDS).load(rows));
     for (int spared = 5; spared > 0; spared--) {
-      Codes codes = new Codes(LongStream.rangeClosed(1, count - spared).toArray());
+      // From another start each time, since a part that is as before makes no version.
+      Codes codes = new Codes(LongStream.rangeClosed(spared + 1, count).toArray());
       call(it -> it.dictionary(IDS).latest().erase(codes));
     }
     call(this::backUp);

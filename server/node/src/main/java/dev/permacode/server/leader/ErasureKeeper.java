@@ -110,12 +110,10 @@ public final class ErasureKeeper {
     DictionarySpec spec = catalog.topology().layout(dictionary).spec();
     ErasureFiles.Listing listing =
         watch.last().map(ListWatch.Look::listing).orElse(ErasureFiles.Listing.EMPTY);
+    // A mark must not make the folder of a witness that has gone.
     if (catalog.state(dictionary).hasNeverBeenWhole()
+        && watch.last().filter(ListWatch.Look::isTheClusters).isPresent()
         && !gaps.told(spec, listing).hasHadOriginal(spec.origin())) {
-      if (watch.last().filter(ListWatch.Look::isTheClusters).isEmpty()) {
-        // A mark must not make the folder of a witness that has gone.
-        throw witness.whyLoadsWait();
-      }
       files.markForeign(spec.origin(), dictionary);
       if (!listForARequest().isForeign(spec.origin(), dictionary)) {
         throw PermacodeException.unavailable(

@@ -59,7 +59,7 @@ must on 0 backup d --to bk
 end TERM 0
 must on 1 restore d --from bk --replicas 1
 must on 1 resume d
-must erase 1 ann
+echo ann | must on 1 erase d - --confirm d --old-side-stopped
 A=0
 [[ $CONTROL == address ]] || {
   mv n0 n2

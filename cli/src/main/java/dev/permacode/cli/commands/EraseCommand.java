@@ -45,6 +45,12 @@ final class EraseCommand extends ColumnCommand {
           "Return once they are hidden, and give the nodes this long to remove their bytes, such as 30d. All erasures of that time then share one rewrite of the files.")
   Duration purgeWithin = Duration.ZERO;
 
+  @Option(
+      names = "--old-side-stopped",
+      description =
+          "Your word that the cluster or the nodes which an earlier erase named are stopped for good. It is needed once.")
+  boolean oldSideStopped;
+
   record Report(
       String dictionary,
       long version,
@@ -74,6 +80,9 @@ final class EraseCommand extends ColumnCommand {
 
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
+    if (oldSideStopped && !dryRun) {
+      permacode.noteOldSideStopped(name);
+    }
     EraseTask.Until until =
         dryRun
             ? EraseTask.Until.COUNTED

@@ -53,6 +53,11 @@ final class Housekeeping {
     context.ask(new CatalogRequest.HoldLoads(found.id(), found.version()));
   }
 
+  void noteOldSideStopped(String name) {
+    context.ask(
+        new CatalogRequest.OldSideStopped(named(name).orElseThrow(() -> notFound(name)).id()));
+  }
+
   void replace(String name, String copy) {
     DictionaryInfo found = named(name).orElseThrow(() -> notFound(name));
     List<String> former = found.formerNames();

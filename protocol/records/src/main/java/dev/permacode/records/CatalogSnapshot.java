@@ -14,6 +14,8 @@ import java.util.List;
  * @param rules one for each dictionary, from format 3 on
  * @param lastResumeAt as in {@link Command.Resume}
  * @param lastOfDropped what the witness is to keep of each dictionary that format 6 has dropped
+ * @param withStandbys as in {@link Command.NoteStandbys}
+ * @param leftBehind the nodes that have not followed since voters or the witness were given up
  */
 public record CatalogSnapshot(
     @Tag(1) StoredTopology topology,
@@ -34,4 +36,6 @@ public record CatalogSnapshot(
     @Tag(value = 21, since = 5) List<WitnessedVersion> witnessed,
     @Tag(value = 810, since = 6) List<NotedLists> notedLists,
     @Tag(value = 740, since = 7) List<Sweep> sweeps,
-    @Tag(value = 870, since = 6, anyLength = true) List<WitnessEntry.Reached> lastOfDropped) {}
+    @Tag(value = 870, since = 6, anyLength = true) List<WitnessEntry.Reached> lastOfDropped,
+    @Tag(value = 880, since = 7) long[] withStandbys,
+    @Tag(value = 881, since = 7) int[] leftBehind) {}

@@ -179,6 +179,33 @@ final class ErasurePlants {
               new Edit(
                   LEASES, "new Granted(lease, start)", "new Granted(lease, clock.nanoTime())")),
           new Plant(
+              "an original goes by its voters though it has a standby",
+              "test OldSidesTest anOriginalThatHasAcknowledgedItsStandbyAnswersOnlyByTheWitness",
+              new Edit(
+                  "server.leader.DecodeLeases",
+                  "catalog.withStandbys().contains(dictionary)",
+                  "false")),
+          new Plant(
+              "an erasure does not wait for another cluster's lease",
+              "test OldSidesTest itsLastLeaseIsWaitedOut",
+              new Edit("server.leader.OldSides", "found.mayHaveLeases() ?", "false ?")),
+          new Plant(
+              "old disks vouch without the note of a standby",
+              "test OldSidesTest disksFromBeforeTheAcknowledgementDoNotVouch",
+              new Edit("server.witness.WitnessWatch", " && hasNotedStandbys(files, contents)", "")),
+          new Plant(
+              "an erasure passes over an original that has not answered",
+              "test OldSidesTest orOnceAnOperatorSaysThatItIsStopped",
+              new Edit("server.leader.OldSides", " && found.silent().isEmpty()", "")),
+          new Plant(
+              "a node on the old witness counts as having followed",
+              "test OldSidesTest aNodeThatHasNotTakenTheNewWitnessHoldsAnErasureBack",
+              new Edit("server.CatalogService", "side.witness() != 0 &&", "false &&")),
+          new Plant(
+              "voters that were given up count as stopped",
+              "test OldSidesTest soDoVotersThatWereGivenUp",
+              new Edit("server.catalog.CommandEffects", "halt.givesUpVoters()", "false")),
+          new Plant(
               "a lease stands while its machine is suspended",
               "test LeasesTest norAtANodeWhoseMachineWasSuspended",
               new Edit("server.lease.LeaseClock", "skew().leapt() + ", "")),

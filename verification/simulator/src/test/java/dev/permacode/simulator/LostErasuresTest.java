@@ -118,7 +118,7 @@ class LostErasuresTest extends ErasingCluster {
     scene.world.runFor(Lease.LONGEST);
     assertThat(scene.finish(standby.start(it -> decode(it, 2, 2))).exceptionNow())
         .hasMessageContaining("witness");
-    assertThat(this.<List<@Nullable String>>call(it -> decode(it, 2, 2))).containsExactly("bob");
+    assertThat(failure(Kind.UNAVAILABLE, it -> decode(it, 2, 2))).contains("has a standby");
   }
 
   @Test

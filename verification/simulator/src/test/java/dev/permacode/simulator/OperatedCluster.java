@@ -157,11 +157,21 @@ abstract class OperatedCluster extends ScriptedCluster {
     }
   }
 
+  /** If an old side doesn't answer, the operator says that it is stopped. */
   void erase(String value) {
     run(
         it -> {
           Snapshot latest = it.dictionary(IDS).latest();
-          latest.erase(latest.find(Strings.of(List.of(value)))).awaitGone();
+          Codes codes = latest.find(Strings.of(List.of(value)));
+          try {
+            latest.erase(codes).awaitGone();
+          } catch (PermacodeException e) {
+            if (!String.valueOf(e.getMessage()).contains("--old-side-stopped")) {
+              throw e;
+            }
+            it.noteOldSideStopped(IDS);
+            latest.erase(codes).awaitGone();
+          }
         });
   }
 

@@ -51,7 +51,7 @@ public final class Rights {
       ADMIN ONE     -       NODE    ReadRecords NoteBackup BeginRestore ContinueRestore Feed
       ADMIN ONE     -       WORKER  ReadPairs
       ADMIN ONE     decodes NODE    Salvage
-      ADMIN ALL     -       NODE    Drain Init DoWithout Upgrade
+      ADMIN ALL     -       NODE    Drain Init DoWithout Upgrade OldSideStopped
       ADMIN ALL     decodes WORKER  BackUp RewriteBackup Feed
       """
           .lines()

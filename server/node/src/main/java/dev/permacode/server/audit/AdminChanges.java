@@ -37,6 +37,8 @@ final class AdminChanges {
           case CatalogRequest.Replace it ->
               new Asked("replace", named(it.name()).with("with", names.apply(it.copy())));
           case CatalogRequest.HoldLoads it -> new Asked("hold", about.apply(it.dictionary()));
+          case CatalogRequest.OldSideStopped it ->
+              new Asked("old-side-stopped", about.apply(it.dictionary()));
           case CatalogRequest.PlanImport it ->
               new Asked("import", about.apply(it.dictionary()).with("values", it.plan().count()));
           case CatalogRequest.Erase it ->

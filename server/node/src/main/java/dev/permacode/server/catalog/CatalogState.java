@@ -3,6 +3,7 @@ package dev.permacode.server.catalog;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.FormatLevel;
@@ -44,6 +45,13 @@ final class CatalogState {
   Spool spool;
   long lastAttempt;
   long[] formerClusters = {};
+
+  /** The dictionaries that have a standby in another cluster. */
+  long[] withStandbys = {};
+
+  /** The nodes that have not followed since voters or the witness were given up. */
+  int[] leftBehind = {};
+
   StoredPosition lastResumeAt = StoredPosition.UNKNOWN;
   volatile boolean damaged;
 
@@ -79,6 +87,10 @@ final class CatalogState {
   Set<Long> notedListsOf(long dictionary) {
     return notedLists.computeIfAbsent(
         topology.layout(dictionary).spec().origin(), _ -> new TreeSet<>());
+  }
+
+  void leaveAllBehind() {
+    leftBehind = topology.members().stream().mapToInt(Member::id).toArray();
   }
 
   void stopAll(String evidence, boolean sparesCopies) {

@@ -66,7 +66,9 @@ final class CommandEffects {
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
       case Command.Witness adopted -> changeWitness(adopted.identity());
       case Command.NoteWitnessed note -> note.versions().forEach(this::noteWitnessed);
-      case Command.Halt halt -> state.stopAll(halt.reason(), halt.sparesCopies());
+      case Command.Halt halt -> halt(halt);
+      case Command.NoteStandbys note -> state.withStandbys = note.dictionaries();
+      case Command.NoteFollowers note -> noteFollowers(note);
       case Command.Close close ->
           close.closures().stream().filter(it -> catalog.has(it.dictionary())).forEach(this::close);
       case Command.RuleLost lost -> noteLostRule(lost);
@@ -81,6 +83,21 @@ final class CommandEffects {
       case Command.Resume resume -> resume(resume);
       case Command.HoldLoads held -> holdLoads(held.hold());
       case Command.Erase erase -> erase(erase);
+    }
+  }
+
+  private void halt(Command.Halt halt) {
+    state.stopAll(halt.reason(), halt.sparesCopies());
+    if (halt.givesUpVoters()) {
+      state.leaveAllBehind();
+    }
+  }
+
+  private void noteFollowers(Command.NoteFollowers note) {
+    if (note.witness() == state.witness) {
+      Set<Integer> followers = Set.copyOf(Arrays.stream(note.nodes()).boxed().toList());
+      state.leftBehind =
+          Arrays.stream(state.leftBehind).filter(it -> !followers.contains(it)).toArray();
     }
   }
 
@@ -182,6 +199,9 @@ final class CommandEffects {
     state.witness = identity;
     if (identity == 0 && !catalog.isAtLevel(7)) {
       state.lastOfDropped.values().removeIf(it -> it.origin() != it.dictionary());
+    }
+    if (identity == 0 && catalog.isAtLevel(7)) {
+      state.leaveAllBehind();
     }
   }
 

@@ -143,7 +143,9 @@ final class Snapshots {
                         it.getKey(), it.getValue().stream().mapToLong(id -> id).toArray()))
             .toList(),
         state.logs.values().stream().flatMap(log -> log.sweep.stream()).toList(),
-        List.copyOf(state.lastOfDropped.values()));
+        List.copyOf(state.lastOfDropped.values()),
+        state.withStandbys,
+        state.leftBehind);
   }
 
   void restore(InputStream stream) throws IOException {
@@ -167,6 +169,8 @@ final class Snapshots {
 
     state.formerClusters = saved.formerClusters();
     state.witness = saved.witness();
+    state.withStandbys = saved.withStandbys();
+    state.leftBehind = saved.leftBehind();
     state.lastResumeAt = saved.lastResumeAt();
     state.workers.clear();
     state.workers.addAll(saved.workers());

@@ -29,7 +29,9 @@ import java.util.stream.Stream;
  * It tells {@code status} whatever stands in the way.
  *
  * <p>The catalog may be from old disks, and lack erasures. So a lease to decode rests on a recent
- * listing of the witness, or on the voters' word that they can have forgotten nothing.
+ * listing of the witness, or on the voters' word that they can have forgotten nothing. That word
+ * says nothing of another cluster's erasures, so it is of no use to a dictionary that has a
+ * standby.
  */
 public final class DecodeLeases {
   private static final System.Logger LOG = System.getLogger(DecodeLeases.class.getName());
@@ -44,6 +46,9 @@ public final class DecodeLeases {
 
   private static final String UNREAD =
       "The leader has not read the witness lately, and only that tells whether the catalog lacks an erasure, as after a restore of the disks. See 'permacode status'.";
+
+  private static final String HAS_A_STANDBY =
+      "A dictionary that has a standby decodes only while the leader can read the witness, since the standby may have taken over and erased values. See 'permacode status'.";
 
   private final Office office;
   private final Pulses pulses;
@@ -100,6 +105,9 @@ public final class DecodeLeases {
       } else if (isStopped || !votersVouch) {
         holds = leftOf(sound.filter(_ -> hasJudged));
         whyNot = holds.isPositive() ? "" : UNREAD;
+      } else if (catalog.withStandbys().contains(dictionary)) {
+        holds = leftOf(sound);
+        whyNot = holds.isPositive() ? "" : HAS_A_STANDBY;
       }
       Optional<String> refusal =
           whyNot.isEmpty() && (isStopped || gaps.isOnAnotherWitness(spec, listing))

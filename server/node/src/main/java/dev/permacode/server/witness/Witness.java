@@ -1,6 +1,7 @@
 package dev.permacode.server.witness;
 
 import dev.permacode.consensus.Register;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.legacy.ContestedFlags;
@@ -99,6 +100,20 @@ public final class Witness {
 
   public LeaseNotes leaseNotes(Scheduler scheduler) {
     return new LeaseNotes(store, scheduler);
+  }
+
+  public TakeoverFiles takeovers() {
+    return new TakeoverFiles(store);
+  }
+
+  /** Fails unless this is the witness that the cluster knows by that label. */
+  public OtherSides otherSides(long cluster, long label) {
+    WitnessFiles files = files();
+    WitnessFiles.Contents all = files.read(cluster, 0);
+    if (label != 0 && !all.vouchesAs(label)) {
+      throw PermacodeException.unavailable("The witness " + store + " is not the cluster's.");
+    }
+    return OtherSides.read(files, all);
   }
 
   public OwnerFiles owners() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -131,7 +132,7 @@ public final class WitnessWatch {
     lastSeen = standing.lastSeen(contents.reached());
     shownAhead.limitTo(lastSeen);
     if (hadRejoined && !hasMatched) {
-      hasMatched = holdsAll(contents.reached());
+      hasMatched = holdsAll(contents.reached()) && hasNotedStandbys(files, contents);
     }
     if (leaderCannotWrite) {
       files.tryWriting(contents, scheduler.randomLong());
@@ -148,6 +149,17 @@ public final class WitnessWatch {
     synchronized (catalog) {
       return records.stream().noneMatch(it -> catalog.has(it.dictionary()) && standing.lacks(it));
     }
+  }
+
+  /** A catalog from old disks may lack the note by which it has acknowledged a standby. */
+  private boolean hasNotedStandbys(WitnessFiles files, WitnessFiles.Contents contents) {
+    if (catalog.topology().level() < 7) {
+      return true;
+    }
+    OtherSides sides = OtherSides.read(files, contents);
+    Set<Long> noted = catalog.withStandbys();
+    return sides.unread().isEmpty()
+        && sides.withStandbys().stream().filter(catalog::has).allMatch(noted::contains);
   }
 
   /** Whether this process has once seen that its catalog had all that the witness had confirmed. */

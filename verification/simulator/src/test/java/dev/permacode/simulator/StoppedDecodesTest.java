@@ -162,11 +162,14 @@ class StoppedDecodesTest extends OperatedCluster {
     wakeTheLeaderToOldAnswers();
   }
 
-  /** Only about half of such schedules reach the lease, so here is another. */
+  /** Only about half of such schedules reach the lease, so here are six more. */
   @Test
   void norDoTheyIfThePauseComesLater() {
-    scene.world.runFor(Duration.ofMillis(700));
-    wakeTheLeaderToOldAnswers();
+    for (int later = 1; later <= 6; later++) {
+      StoppedDecodesTest story = new StoppedDecodesTest();
+      story.scene.world.runFor(Duration.ofMillis(700L * later));
+      story.wakeTheLeaderToOldAnswers();
+    }
   }
 
   private void wakeTheLeaderToOldAnswers() {

@@ -32,13 +32,26 @@ Three things defeat the plain rule, and each has a remedy:
 
 Every run adds every unit that the target lacks. Bitmaps can always take them, since a union doesn't mind repeats. A copy can't once the source has rewritten a kept partition, since the new files may be the old rows.
 
-Replacing such a partition whenever retention has not reached it would be the friendliest. It was not chosen, since a customer's shorter retention would then take rows before `--since`, which the manual rules out. Refusing always is what [stopped the hourly job](bugs/every-erasure-request-stops-load-with-since.md). So rows are counted: a run warns if the source may have more, and is refused only if it surely has, just as the partition leaves the bound.
+Replacing such a partition whenever retention has not reached it would be the friendliest. It was not chosen, since a customer's shorter retention would then take rows before `--since`, which the manual rules out. Refusing always is what [stopped the hourly job](bugs/every-erasure-request-stops-load-with-since.md). So rows are counted: a run warns if the numbers differ, and is refused only if the source surely has more, just as the partition leaves the bound.
 
 ## Steps
 
 Staged steps used to remove files, which tied a branch to its run's bound. Now they only add, and the last commit removes what the publishing run's own options allow.
 
 Carrying a branch over a move of `main` was not built. Its files would have been added by snapshots that are not ancestors, or removed and added again, and Iceberg's incremental expiry may delete either kind. So a run whose branch a follower has published over makes those steps again, and keeps them in memory.
+
+## What a tester found
+
+A tester (a model) tried the first version on real processes for half an hour.
+
+| Found | Remedy | Test |
+|---|---|---|
+| Steady rows of 1970, or a late row for the day just dropped, hid retention from `--since all`. | The third remedy above, which now also keeps the partition after one that retention has reached. | `MirrorTest.aLateRowDoesNotHideTheDayThatRetentionIsIn` |
+| A delete hid as many late rows from the count, so nothing warned. | Any difference warns. | `aDeleteInADayThatHasJustLeftTheBoundStopsNothing` |
+| `--empty` had become `--restate`, so one left in an old job wiped its day. | It works only within `--since` again. | `emptyReachesNothingBeforeTheBound` |
+| A backfill's misses before `--since` were never filled in. | They count everywhere, since making such a file again loses nothing. | `missesBeforeTheBoundAreFilledIn` |
+| A source that gained a finer column of time stopped its job for good. | A target goes on by its own column while the source is partitioned by it. | `TableHistoryTest.aJobGoesOnByItsOwnColumnWhenTheSourceGainsAFinerOne` |
+| A mistyped `--restate` passed in silence. | It warns. | `retentionWithinADayIsRefusedAndADeleteThereIsNot` |
 
 ## What the model found
 

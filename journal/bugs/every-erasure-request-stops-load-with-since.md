@@ -5,4 +5,4 @@
 - **Cause:** Any replaced file there might have hidden new rows, so it was refused.
 - **Fix:** The partition is left as it is. The run is refused only if the source surely has more rows there than the target.
 - **Test:** `MirrorTest.aDeleteInADayThatHasJustLeftTheBoundStopsNothing`.
-- **Cost:** That delete waits for a wider `--since`, like any other before the bound. Late rows go unmentioned if a delete of as many came with them.
+- **Cost:** That delete waits for a wider `--since`, like any other before the bound. Runs warn until then. Late rows go unmentioned only if exactly as many were deleted.

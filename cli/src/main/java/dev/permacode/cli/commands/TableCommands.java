@@ -249,7 +249,11 @@ final class TableCommands {
               catalogs,
               target,
               since,
-              new Mirror.Options(stepBytes, options.rebuild, Set.copyOf(options.restate)),
+              new Mirror.Options(
+                  stepBytes,
+                  options.rebuild,
+                  Set.copyOf(options.restate),
+                  Set.copyOf(options.mayEmpty)),
               assumeSame,
               allowsMisses,
               memory.pipeline(),

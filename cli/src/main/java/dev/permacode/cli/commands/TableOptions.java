@@ -50,6 +50,7 @@ final class TableOptions {
 
   private static final Set<String> ONLY_FOR_TABLES =
       Set.of(
+          "--empty",
           "--every",
           "--follow",
           "--insecure",
@@ -66,7 +67,13 @@ final class TableOptions {
   boolean rebuild;
 
   @Option(
-      names = {"--restate", "--empty"},
+      names = "--empty",
+      paramLabel = "PARTITION",
+      description = "Like --restate, but only while the partition is within --since. Repeatable.")
+  List<String> mayEmpty = new ArrayList<>();
+
+  @Option(
+      names = "--restate",
       paramLabel = "PARTITION",
       description =
           "Make this partition of a table match its source, whatever it loses. Repeatable.")

@@ -166,12 +166,7 @@ final class CodingView extends FileForFileView {
 
   @Override
   public int timeField() {
-    return bound.equals(Bound.ALL)
-        ? TimePartition.of(source.metadata().spec()).stream()
-            .mapToInt(times -> times.column().fieldId())
-            .findFirst()
-            .orElse(0)
-        : bound.fieldId();
+    return job.timeField;
   }
 
   @Override

@@ -22,9 +22,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,7 @@ public final class TableCoding<R> {
   private final TableName source;
   private final List<Integer> columnIds;
   private final Bound bound;
+  final int timeField;
 
   /**
    * Finds the columns by their names, so that a rename during the run does no harm.
@@ -103,10 +106,17 @@ public final class TableCoding<R> {
                                 table, targets.get(i).column(), i == 0 ? "--column" : "--also"))
                         .id())
             .toList();
+    Optional<TimePartition> found = timesOf(table);
+    timeField = found.map(times -> times.column().fieldId()).orElse(0);
     if (run.since().isAll()) {
       bound = Bound.ALL;
     } else {
-      TimePartition times = timesOf(table, source);
+      TimePartition times =
+          found.orElseThrow(
+              () ->
+                  PermacodeException.invalid(
+                      "%s is not partitioned by a date or a timestamp, so it takes no --since. Leave that out, and the output will be an exact copy."
+                          .formatted(source)));
       bound =
           run.since()
               .boundOf(
@@ -128,14 +138,16 @@ public final class TableCoding<R> {
     return column;
   }
 
-  private static TimePartition timesOf(PinnedTable table, TableName source) {
-    return TimePartition.of(table.metadata().spec()).stream()
-        .findFirst()
-        .orElseThrow(
-            () ->
-                PermacodeException.invalid(
-                    "%s is not partitioned by a date or a timestamp, so it takes no --since. Leave that out, and the output will be an exact copy."
-                        .formatted(source)));
+  /**
+   * The target's older files may not be partitioned by a finer column that the source has gained.
+   */
+  private Optional<TimePartition> timesOf(PinnedTable table) {
+    PartitionSpec spec = table.metadata().spec();
+    return run.catalogs()
+        .of(run.target())
+        .find(run.target())
+        .flatMap(target -> TimePartition.of(spec, new MirroredTable(target).timeField()))
+        .or(() -> TimePartition.of(spec).stream().findFirst());
   }
 
   private View<FileForFileView.SourceFile> view(UnaryOperator<PinnedTable> held) {

@@ -8,7 +8,7 @@ import dev.permacode.iceberg.catalog.PinnedTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,10 +54,8 @@ final class Footing {
     return source;
   }
 
-  /**
-   * Tells the stamps of files that are good enough for this run, given whether their misses count.
-   */
-  BiPredicate<Stamp, Boolean> currentStamps(View<?> view) {
+  /** Tells the stamps of files that are good enough for this run. */
+  Predicate<Stamp> currentStamps(View<?> view) {
     TableMark now = view.mark();
     if (mark == null || now.hasLost(mark)) {
       mark = now;
@@ -66,11 +64,9 @@ final class Footing {
     List<Long> atStart = mark.versions();
     List<Long> lastErasures = erasures;
     Map<Stamp, Boolean> isSound = new HashMap<>();
-    return (stamp, missesCount) ->
+    return stamp ->
         isSound.computeIfAbsent(stamp, _ -> !now.hasLost(stamp) && !stamp.isBefore(lastErasures))
-            && !(missesCount
-                && stamp.hasMisses()
-                && (!view.allowsMisses() || stamp.isBefore(atStart)));
+            && !(stamp.hasMisses() && (!view.allowsMisses() || stamp.isBefore(atStart)));
   }
 
   /** Those that every file which passes {@link #currentStamps} has taken in. */

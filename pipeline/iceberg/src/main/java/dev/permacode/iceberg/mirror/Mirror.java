@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -54,8 +54,19 @@ public final class Mirror<U extends View.Unit> {
    * @param rebuild permits undoing others' changes and replacing lost codes. It forces nothing, so
    *     it may be repeated.
    * @param restate the partitions that are to match the source, whatever they lose
+   * @param mayEmpty the same, but only within the bound, so that it does no harm once that has
+   *     passed
    */
-  public record Options(long stepBytes, boolean rebuild, Set<String> restate) {
+  public record Options(
+      long stepBytes, boolean rebuild, Set<String> restate, Set<String> mayEmpty) {
+    public Options(long stepBytes, boolean rebuild, Set<String> restate) {
+      this(stepBytes, rebuild, restate, Set.of());
+    }
+
+    boolean namesAny() {
+      return !restate.isEmpty() || !mayEmpty.isEmpty();
+    }
+
     public Options {
       if (stepBytes < 1) {
         throw new IllegalArgumentException("A step must have room for a unit.");
@@ -193,7 +204,7 @@ public final class Mirror<U extends View.Unit> {
       View<U> view = takeView();
       MirroredTable target = new MirroredTable(found.get());
       checkOwnership(target, view);
-      if (options.restate.isEmpty() && target.surelyMatches(view)) {
+      if (!options.namesAny() && target.surelyMatches(view)) {
         warnings = target.warnings();
         return Outcome.UP_TO_DATE;
       }
@@ -254,7 +265,7 @@ public final class Mirror<U extends View.Unit> {
   private record Work<U extends View.Unit>(Plan<U> plan, MadeUnits<U> made, boolean resumes) {}
 
   private Work<U> workFor(Optional<MirroredTable> target, View<U> view) {
-    BiPredicate<Stamp, Boolean> isCurrent = footing.currentStamps(view);
+    Predicate<Stamp> isCurrent = footing.currentStamps(view);
     boolean resumes = target.filter(found -> found.isStagedFor(view)).isPresent();
     List<FileScanTask> ofMain = new ArrayList<>();
     List<DataFile> staged = new ArrayList<>();
@@ -274,10 +285,7 @@ public final class Mirror<U extends View.Unit> {
                         resumes
                             ? ofMain
                             : target.map(it -> it.table().files(MAIN_BRANCH)).orElse(List.of())));
-    return new Work<>(
-        plan,
-        MadeUnits.among(plan.missing(), staged, inHand, stamp -> isCurrent.test(stamp, true)),
-        resumes);
+    return new Work<>(plan, MadeUnits.among(plan.missing(), staged, inHand, isCurrent), resumes);
   }
 
   private Outcome advance(MirroredTable target, View<U> view) {

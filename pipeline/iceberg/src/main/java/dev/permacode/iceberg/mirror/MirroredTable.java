@@ -269,6 +269,11 @@ public record MirroredTable(PinnedTable table) {
         .or(() -> lastPublished().map(Snapshot::summary).flatMap(SourceSnapshot::formerNaming));
   }
 
+  /** The id of the column that its runs have gone by, or 0. */
+  public int timeField() {
+    return retention().map(Retention::timeField).orElse(0);
+  }
+
   List<String> warnings() {
     return lastPublished().map(it -> it.summary().get(WARNINGS)).orElse("").lines().toList();
   }

@@ -12,7 +12,8 @@ import org.apache.iceberg.FileScanTask;
  * @param missing the units to add, in the view's order
  * @param stale the files to remove
  * @param vouchedFor the files with lost stamps that are to be copied under today's
- * @param keepsMisses whether a file within the bound keeps a null for a value that had no code
+ * @param keepsMisses whether a file that could be made again keeps a null for a value that had no
+ *     code
  * @param retention what the target is to remember. An exact copy remembers nothing.
  * @param kept how many partitions keep files that are not from the source as it is now
  * @param warnings for the user, on each run until the target is next compared in full

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
@@ -58,7 +57,7 @@ final class Planner<U extends View.Unit> {
   private final View<U> view;
   private final Optional<MirroredTable> target;
   private final Mirror.Options options;
-  private final BiPredicate<Stamp, Boolean> isCurrent;
+  private final Predicate<Stamp> isCurrent;
   private final Retention before;
   private final Predicate<DataFile> mayHaveLostCodes;
   private final boolean undoesOthers;
@@ -84,15 +83,14 @@ final class Planner<U extends View.Unit> {
   /**
    * For one plan.
    *
-   * @param isCurrent tells the stamps of files that would be made the same today, given whether
-   *     their misses count
+   * @param isCurrent tells the stamps of files that would be made the same today
    */
   Planner(
       TableName name,
       View<U> view,
       Optional<MirroredTable> target,
       Mirror.Options options,
-      BiPredicate<Stamp, Boolean> isCurrent) {
+      Predicate<Stamp> isCurrent) {
     this.name = name;
     this.view = view;
     this.target = target;
@@ -117,7 +115,7 @@ final class Planner<U extends View.Unit> {
 
   /** If the source has only gained files since {@code main} matched it, no others are listed. */
   Optional<Plan<U>> ofAddedFiles() {
-    if (target.isEmpty() || !options.restate().isEmpty()) {
+    if (target.isEmpty() || options.namesAny()) {
       return Optional.empty();
     }
     MirroredTable main = target.get();
@@ -212,12 +210,13 @@ final class Planner<U extends View.Unit> {
     boolean isWithin = view.bound().holds(slice.span());
     List<FileScanTask> orphans = new ArrayList<>();
     Set<String> keysThere = new HashSet<>();
-    List<U> lacking = sortFiles(slice, isWithin, orphans, keysThere);
+    List<U> lacking = sortFiles(slice, orphans, keysThere);
     slice.gone.forEach(task -> nameOf(task).map(UnitFile::key).ifPresent(keysThere::add));
     boolean lostOrphans = slice.gone.stream().anyMatch(it -> isOrphan(it, nameOf(it)));
     if ((orphans.isEmpty() && !lostOrphans)
         || !keepsHistory()
-        || slice.isAmong(options.restate())) {
+        || slice.isAmong(options.restate())
+        || (isWithin && slice.isAmong(options.mayEmpty()))) {
       match(lacking, orphans);
       return;
     }
@@ -227,11 +226,13 @@ final class Planner<U extends View.Unit> {
             ? front != NEVER && !hasRows(slice)
             : slice.span().start() < front;
     boolean wasLeft = slice.span().end() <= before.leftBefore();
-    // Where the user expects retention, it may have passed over an older partition.
+    // Where the user expects retention, it may have passed over an older partition, or late rows
+    // may hide how far it has come.
     boolean isOnlyRecord =
         isReached
             || ((view.isUnion() || !isWithin) && !hasRows(slice))
-            || (wasLeft && (!hasRows(slice) || !hasRows(previous)));
+            || (wasLeft
+                && (!hasRows(slice) || !hasRows(previous) || previous.span().start() < front));
     List<FileScanTask> lost =
         orphans.stream().filter(it -> mayHaveLostCodes.test(it.file())).toList();
     if (!isOnlyRecord && (isWithin || !lost.isEmpty())) {
@@ -258,8 +259,7 @@ final class Planner<U extends View.Unit> {
    * @param keysThere gains the keys of the wanted units that have any file here
    * @return the units that the target then lacks
    */
-  private List<U> sortFiles(
-      Slice<U> slice, boolean isWithin, List<FileScanTask> orphans, Set<String> keysThere) {
+  private List<U> sortFiles(Slice<U> slice, List<FileScanTask> orphans, Set<String> keysThere) {
     WholeUnits sound = new WholeUnits();
     List<DataFile> ours = new ArrayList<>();
     Set<String> unsound = new HashSet<>();
@@ -271,9 +271,7 @@ final class Planner<U extends View.Unit> {
       }
       ours.add(task.file());
       file.map(UnitFile::key).ifPresent(keysThere::add);
-      if (file.isPresent()
-          && task.deletes().isEmpty()
-          && isCurrent.test(file.get().stamp(), isWithin)) {
+      if (file.isPresent() && task.deletes().isEmpty() && isCurrent.test(file.get().stamp())) {
         sound.add(task.file(), file.get());
       } else {
         unsound.add(task.file().location());
@@ -287,7 +285,7 @@ final class Planner<U extends View.Unit> {
     Set<DataFile> staying = Collections.newSetFromMap(new IdentityHashMap<>());
     held.values().forEach(unit -> unit.forEach(it -> staying.add(it.file())));
     ours.stream().filter(file -> !staying.contains(file)).forEach(stale::add);
-    keepsMisses |= isWithin && held.values().stream().anyMatch(WholeUnits::haveMisses);
+    keepsMisses |= held.values().stream().anyMatch(WholeUnits::haveMisses);
     return slice.units.stream().filter(unit -> !held.containsKey(keys.get(unit))).toList();
   }
 
@@ -346,13 +344,16 @@ final class Planner<U extends View.Unit> {
       return;
     }
     long has = slice.files.stream().mapToLong(it -> it.file().recordCount()).sum();
+    long most = slice.units.stream().mapToLong(View.Unit::mostRows).sum();
     boolean wasWithinTheLastBound =
         before.leftBefore() <= slice.span().start() && !slice.span().equals(Span.NO_TIME);
     if (!isReached
         && wasWithinTheLastBound
         && slice.units.stream().mapToLong(View.Unit::leastRows).sum() > has) {
       note(Trouble.CANNOT_CATCH_UP, slice);
-    } else if (slice.units.stream().mapToLong(View.Unit::mostRows).sum() > has
+    } else if (most > has
+        // Deleted rows, which the target keeps, may hide as many new ones.
+        || (most < has && !isReached)
         || (slice.span().end() < before.reachedBefore()
             && leftOut.stream().anyMatch(unit -> unit.leastRows() > 0))) {
       note(Trouble.LACKS_ROWS, slice);

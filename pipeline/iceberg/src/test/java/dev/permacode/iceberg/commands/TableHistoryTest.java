@@ -190,6 +190,23 @@ final class TableHistoryTest extends TableWorkbench {
   }
 
   @Test
+  void aJobGoesOnByItsOwnColumnWhenTheSourceGainsAFinerOne() throws Exception {
+    Schema schema =
+        new Schema(
+            NestedField.optional(1, "uid", Types.StringType.get()),
+            NestedField.optional(2, "dt", Types.DateType.get()),
+            NestedField.optional(3, "ts", Types.TimestampType.withZone()));
+    Table events =
+        lake.create("events", schema, PartitionSpec.builderFor(schema).identity("dt").build());
+    TestLake.append(events, schema, List.of(TestLake.row(schema, "ann", day(3), at(3, 12))));
+    load("--since", "20d").succeeded();
+    events.updateSpec().addField(Expressions.hour("ts")).commit();
+    TestLake.append(events, schema, List.of(TestLake.row(schema, "bob", day(1), at(1, 12))));
+    load("--since", "20d").succeeded();
+    assertThat(lake.rows("coded", "uid")).containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  @Test
   void aRebuildPutsBackDeletedBitmapsOrNamesTheSnapshotThatHasThem() throws Exception {
     keepAnOldDay();
     lake.table("users")

@@ -178,7 +178,10 @@ class MirrorTest {
     run(LOAD, since(2), PLAIN);
     delete("heavy");
     append(3, "new");
-    assertThat(run(LOAD, since(3), PLAIN).warnings()).isEmpty();
+    assertThat(run(LOAD, since(3), PLAIN).warnings())
+        .singleElement()
+        .asString()
+        .contains("may have been left out", ": day=2.");
     assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "heavy", "c", "new");
   }
 
@@ -205,7 +208,7 @@ class MirrorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
+  @ValueSource(ints = {0, 1, 2})
   void aLateRowDoesNotHideRetention(int itsDay) {
     append(3, "d");
     run(LOAD, since(4), PLAIN);
@@ -229,6 +232,38 @@ class MirrorTest {
         .contains(": day=2, day=3.");
     assertRefused(() -> run(LOAD), Reason.MAY_BE_RETENTION, ": day=2, day=3.");
     assertThat(users(LOAD)).containsExactlyInAnyOrder("a", "b", "c", "d");
+  }
+
+  @Test
+  void emptyReachesNothingBeforeTheBound() {
+    run(LOAD, since(3), PLAIN);
+    delete("a");
+    Options emptying = new Options(1, false, Set.of(), Set.of("day=1"));
+    run(LOAD, since(3), emptying);
+    assertThat(users(LOAD)).contains("a");
+    run(LOAD, since(1), emptying);
+    assertThat(users(LOAD)).containsExactlyInAnyOrder("b", "c");
+  }
+
+  @Test
+  void missesBeforeTheBoundAreFilledIn() {
+    run(ENCODE, since(3), PLAIN);
+    run(LOAD);
+    run(ENCODE, since(3), PLAIN);
+    assertThat(lake.tables.rows(target(ENCODE)))
+        .map(ModelRow::code)
+        .hasSize(3)
+        .doesNotContainNull();
+  }
+
+  @Test
+  void aLateRowDoesNotHideTheDayThatRetentionIsIn() {
+    append(2, "evening");
+    run(LOAD, since(4), PLAIN);
+    delete("a", "b");
+    append(1, "late");
+    run(LOAD, SINCE_ALL, PLAIN);
+    assertThat(users(LOAD)).contains("a", "b", "evening");
   }
 
   @Test

@@ -199,7 +199,7 @@ class MirrorPlantsTest {
               "\"false\".equals(summary.get(HAS_MISSES))",
               "true",
               "a value that has a code",
-              10),
+              51),
           new Bug(
               "files that have gone pass for additions",
               "AddedFiles",

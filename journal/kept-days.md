@@ -65,3 +65,14 @@ The model gained retention that stops within a day, backfills, restores with eve
 My first guess at seed 114 was wrong, though it was a hole too: only the highest lost code was looked up. Now any resumption that the lost history doesn't share counts.
 
 A planted bug that takes in a partition astride a fixed time was not caught in 17 minutes of search, and was dropped. `BoundTest` has that case. The model has no rows with no time, and no `--as`.
+
+## Where the model is weaker than before
+
+A second reader (a model) compared it with 0.7.0's. These were not mended:
+
+- A copy's day before the bound is checked by its number of rows, and any warning or delete file excuses all such days. Any warning of kept rows also turns off the check of misses.
+- Erased values are not checked in a run that a restore has interrupted.
+- Two excuses are the product's own word: which files have lost codes, and whether another program has changed the table. No planted bug removes a row before the bound.
+- If nobody can vouch for another program's change and our last snapshot has expired, the model starts a new table, which the message doesn't advise.
+- A copy's columns and partitions are compared in fewer than half of the calm runs.
+- No test checks any more that a run which is refused a branch leaves a published target's metadata alone.

@@ -40,6 +40,18 @@ Staged steps used to remove files, which tied a branch to its run's bound. Now t
 
 Carrying a branch over a move of `main` was not built. Its files would have been added by snapshots that are not ancestors, or removed and added again, and Iceberg's incremental expiry may delete either kind. So a run whose branch a follower has published over makes those steps again, and keeps them in memory.
 
+## What it costs
+
+These are the seconds of cold commands with `--since 20d`, on 500 daily partitions and four cores of a busy host. The two releases ran in turns, three times each.
+
+| | `load` in 0.7.0 | Now | `bitmap` in 0.7.0 | Now |
+|---|---|---|---|---|
+| After an append | 1.6 to 1.7 | 1.3 to 1.6 | 1.4 to 1.6 | 1.4 to 1.7 |
+| After a delete | 1.8 to 2.0 | 2.0 to 2.4 | 1.9 to 2.3 | 2.0 to 2.1 |
+| Nothing has changed (timed once) | 0.9 | 0.9 | 0.7 | 0.7 |
+
+A table of 100,000 files was not timed again.
+
 ## What a tester found
 
 A tester (a model) tried the first version on real processes for half an hour.

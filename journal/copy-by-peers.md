@@ -11,8 +11,8 @@ A shard is *far* once it lacks over 256 versions, or one for each 256 KiB of a s
 
 | Step | How | What proves it |
 |---|---|---|
-| Is anything missing? | `DigestsAtHead` gives the shard's digest at the head, from the catalog's memory. With the same digest the chain skips there. With another the shard is behind. | The digest covers every code and string of the shard. |
-| What is missing? | `ListSegments` has a peer list first codes and counts, up to where a slab on this disk can take over. | Nothing yet. |
+| Is anything missing? | `DigestsAtHead` gives the shard's digest at the head, from the catalog's memory. With the same digest the chain skips there. With another it walks the records to the first segment that it lacks. | The digest covers every code and string of the shard. |
+| What is missing? | `ListSegments` has a peer list first codes and counts, up to where a slab on this disk, staged or merged, may take over. | Nothing yet. |
 | Is the copy right? | `ChangeWithCode` reads the one record of the list's last segment. The slab is read back against that digest, as any repair's is. | The same chain of digests that a start goes by. |
 
 If no peer's list gains anything, the shard is walked by the records as before. That also covers a peer that lists wrongly, one that ends in a lost version, and a segment that only this node has, staged.
@@ -38,7 +38,8 @@ The changes were not timed apart. `LongHistoryTest` counts the records that a re
 
 | Option | Verdict |
 |---|---|
-| Fall back to the records from where the chain stands | The first trial did. But a skip leaves the chain before the shard's quiet stretch, so a window of records may have no step for it, and the repair would end with no gain and no complaint. The fallback now first walks to the missing step. Found by reading. |
+| Call a shard behind as soon as its digest differs from the head's | Built (3c2913f3) and removed. It saves the walk through a quiet stretch, but leaves the chain before that stretch. An independent tester (a model) found that a node with no leader then refused versions which it had whole. A fallback to the records also had to walk first. |
+| End a list only at merged slabs | Built (3c2913f3) and mended. Large loads stay staged, so the same tester saw the loss of one file of 36 MiB copy 252, and fill a disk. |
 | Copy to the end of the peer's chain | After one damaged slab that copies the whole shard again, and doubles it on the disk. The list now ends at the next sound slab. |
 | A fixed distance of 256 versions | No storm would get that far. With a distance that follows the memory, two seeds in three have one of 2. |
 | Reuse `History` with no versions for the digests | An earlier leader would answer that with nothing, during a rolling upgrade. |
@@ -48,6 +49,6 @@ The changes were not timed apart. `LongHistoryTest` counts the records that a re
 ## What still grows with the history
 
 - A restore still reads every record, since a backup lists no segments.
-- A far shard with a staged segment that it has not adopted walks the records to its next step. That is long only if the shard was quiet for long.
+- A far shard that lacks something walks the records to its next step. That is long only if the shard was quiet for long. What it lacks between a staged segment's check and its commit comes by a window of records.
 - A decode reads one record for each version that it touches, under the catalog's lock.
 - `verify` rereads every sealed record, and a new voter copies them all.

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -208,38 +209,27 @@ public final class ShardHolding {
   }
 
   /**
-   * Follows the catalog to its head by the shard's digest there alone. A chain that has that digest
-   * is whole, and one that has another is behind, unless a staged segment may be its next.
-   *
-   * @return false if only the versions' records can tell
+   * Skips to the catalog's head if the chain has the shard's digest there, and returns whether it
+   * did. Otherwise only the versions' records can tell how far it is whole.
    */
   public boolean skipTo(Head head, long digest) {
     linkSpares();
     Chain current = chain();
-    if (current.through().version() >= head.version()) {
-      return false;
-    } else if (current.digest() == digest) {
-      return replace(current, current.through(head), false);
-    }
-    return !hasUnadopted() && replace(current, current, true);
+    return current.through().version() < head.version()
+        && current.digest() == digest
+        && replace(current, current.through(head), false);
   }
 
-  private synchronized boolean hasUnadopted() {
-    return staged.values().stream().anyMatch(it -> it.slab().isPresent() && !it.isAdopted());
-  }
-
-  /** The size after which a sound slab on this disk can take the chain on again, if any can. */
-  public long endOfGap() {
+  /** The size after which a slab on this disk may take the chain on again, if any may. */
+  public synchronized long endOfGap() {
     long size = chain().through().size();
-    List<Link> sound;
-    synchronized (this) {
-      sound = soundSpares().toList();
-    }
-    return sound.stream()
-        .mapToLong(Link::sizeBefore)
-        .filter(before -> before > size)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    // A staged segment's codes are yet to be worked out, but are above what it was checked through.
+    LongStream ofStaged =
+        staged.values().stream()
+            .filter(it -> it.slab().isPresent() && !it.isAdopted() && !it.isDamaged())
+            .mapToLong(it -> it.origin().checkedSize());
+    LongStream ofSpares = soundSpares().mapToLong(Link::sizeBefore).filter(it -> it > size);
+    return LongStream.concat(ofStaged, ofSpares).min().orElse(Long.MAX_VALUE);
   }
 
   /**

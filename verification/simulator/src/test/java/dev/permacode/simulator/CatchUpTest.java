@@ -66,6 +66,16 @@ class CatchUpTest implements Observer {
   }
 
   @Test
+  void ifNoPeerListsItsSegmentsItReadsEachMissedVersionAFewTimes() {
+    LongHistoryTest.leaveOutOfEachList(scene, Integer.MAX_VALUE);
+    returnAfterMissedLoads();
+    assertThat(scene.world.runUntil(() -> ready, Duration.ofSeconds(10)))
+        .as("it catches up")
+        .isTrue();
+    assertThat(versionsAskedFor).isBetween((long) MISSED, 5 * version);
+  }
+
+  @Test
   void whileItsRepairIsHeldUpItPilesUpNoLoads() {
     scene.cluster.network.setDetainer((request, _, _) -> Wiretap.kindOf(request).equals("Salvage"));
     returnAfterMissedLoads();

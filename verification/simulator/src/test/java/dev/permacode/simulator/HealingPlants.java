@@ -115,10 +115,7 @@ final class HealingPlants {
           new Plant(
               "a repair trusts that some peer's list is right",
               "test LongHistoryTest aPeerThatListsWrongSegmentsCostsOnlyTime",
-              new Edit(
-                  "server.replica.Repair",
-                  "if (fill(gapsByPeers(far))) { return true; }",
-                  "if (!far.isEmpty()) { return fill(gapsByPeers(far)); }")),
+              new Edit("server.replica.Repair", "|| fillByRecords(far, target)", "")),
           new Plant(
               "a repair waits behind verify",
               "test RefillTest aHolderAnswersWhileItsChecksQueue",

@@ -143,17 +143,8 @@ final class Repair {
     List<ShardHolding> near = new ArrayList<>(behind);
     near.removeAll(Set.copyOf(far));
     boolean nearGained = fillByRecords(near, target);
-    return (!far.isEmpty() && fillFar(far, target)) || nearGained;
-  }
-
-  /** Only the records can tell what a shard lacks if no peer's list helps. */
-  private boolean fillFar(List<ShardHolding> far, long target) {
-    if (fill(gapsByPeers(far))) {
-      return true;
-    }
-    shards.findNextSteps(far);
-    return fillByRecords(
-        far.stream().filter(s -> s.isBehind() && Shards.lacks(s, target)).toList(), target);
+    // Only the records can tell what a shard lacks if no peer's list helps.
+    return (!far.isEmpty() && (fill(gapsByPeers(far)) || fillByRecords(far, target))) || nearGained;
   }
 
   private List<RepairWriter.Gap> gapsByPeers(List<ShardHolding> far) {

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -291,11 +290,6 @@ final class Shards {
     advanced.raise();
   }
 
-  /** Takes each shard by the records to just before the segment that it lacks. */
-  void findNextSteps(List<ShardHolding> behind) {
-    following.run(() -> follow(behind, target(), UnaryOperator.identity()));
-  }
-
   /**
    * Works out the codes of what these shards have left here, so that their holders can fetch it.
    */
@@ -310,10 +304,6 @@ final class Shards {
 
   private void follow(Predicate<ShardHolding> chosen, long version) {
     follow(holdings.shards().stream().filter(chosen).toList(), version);
-  }
-
-  private void follow(List<ShardHolding> chosen, long version) {
-    follow(chosen, version, shards -> skipFarOnes(shards, version));
   }
 
   /** Returns the shards that must still be followed version by version. */
@@ -334,14 +324,9 @@ final class Shards {
     return List.copyOf(left);
   }
 
-  /**
-   * Looks no further ahead than it has just come, so a shard that is stuck costs little.
-   *
-   * @param shortcut comes before each window, and returns the shards that need it
-   */
-  private void follow(
-      List<ShardHolding> chosen, long version, UnaryOperator<List<ShardHolding>> shortcut) {
-    List<ShardHolding> shards = shortcut.apply(chosen);
+  /** Looks no further ahead than it has just come, so a shard that is stuck costs little. */
+  private void follow(List<ShardHolding> chosen, long version) {
+    List<ShardHolding> shards = skipFarOnes(chosen, version);
     for (long reached = -1, start = 0; !shards.isEmpty(); ) {
       Head from = earliest(shards);
       start = from.version() == reached ? start : from.version();
@@ -368,11 +353,12 @@ final class Shards {
                             shard.follow(window.from(), window.to(), window.steps(shard.shard())));
               });
       shards =
-          shortcut.apply(
+          skipFarOnes(
               IntStream.range(0, followed.length)
                   .filter(i -> followed[i] && lacks(walking.get(i), version))
                   .mapToObj(walking::get)
-                  .toList());
+                  .toList(),
+              version);
     }
   }
 

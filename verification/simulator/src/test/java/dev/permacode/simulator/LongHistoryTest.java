@@ -3,16 +3,19 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.SimProcess;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,7 @@ class LongHistoryTest {
     private final Map<Long, @Nullable String> contents;
     private int recordsRead;
     private int listsAsked;
+    private long highestCodeCopied;
 
     /** Each version loads the value that its number gives. */
     History(int versions, IntFunction<String> value) {
@@ -56,6 +60,10 @@ class LongHistoryTest {
     public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
       recordsRead += reply instanceof Reply.Changes read ? read.changes().size() : 0;
       listsAsked += request instanceof NodeRequest.ListSegments ? 1 : 0;
+      if (request instanceof NodeRequest.Salvage copy) {
+        long highest = Arrays.stream(copy.firstCodes()).max().orElse(0);
+        highestCodeCopied = Math.max(highestCodeCopied, highest);
+      }
     }
 
     Map<Long, @Nullable String> contents() {
@@ -115,6 +123,41 @@ class LongHistoryTest {
                   it.scene.host(0).startIfDown();
                 }))
         .isLessThan(10 * SHARDS);
+  }
+
+  @Test
+  void aNodeThatMissedALoadServesTheVersionBeforeWithNoLeader() {
+    History history = new History(YOUNG, version -> "country-" + version % 3);
+    Scene.Client reader = history.scene.new Client();
+    Snapshot before = reader.call(it -> it.dictionary(History.IDS).latest());
+    Strings known = Strings.of(List.of("country-1", "country-2"));
+    Codes codes = reader.call(_ -> before.find(known));
+    Host late = history.scene.host(0);
+    late.losePower();
+    history.call(it -> OperatedCluster.loadMany(it, History.IDS, "missed", 100));
+
+    history.cluster.hosts().forEach(Host::losePower);
+    late.startIfDown();
+    history.scene.world.runFor(History.A_WHILE);
+
+    Codes again = reader.call(_ -> before.find(known));
+    assertThat(List.of(again.get(0), again.get(1))).containsExactly(codes.get(0), codes.get(1));
+  }
+
+  @Test
+  void aNodeThatLostItsOldFilesCopiesNoLaterLoadThatItHas() {
+    History history = new History(YOUNG, LongHistoryTest::newEachTime);
+    Host host = history.scene.host(0);
+    List<String> old = host.drive().packs();
+    history.call(it -> OperatedCluster.loadMany(it, History.IDS, "later", 100));
+    history.scene.world.runFor(Duration.ofMillis(200));
+
+    host.process().kill();
+    old.stream().filter(host.drive().packs()::contains).forEach(host.drive()::loseFile);
+    host.startIfDown();
+    history.awaitWhole();
+
+    assertThat(history.highestCodeCopied).isBetween(1L, (long) YOUNG);
   }
 
   @Test

@@ -32,7 +32,12 @@ A page describes the product as it was when the page was written, so its names a
 - [Rename, drop, backup and restore](dictionaries.md)
 - [Backups that cost what has changed](backups.md)
 - [Copies that catch up, and more shards](copies.md)
+- [Nothing lowers what is known of an origin's codes](known-codes.md)
+- [No answer is older than one already given](shown-versions.md)
+- [One routine for an operator's change](one-routine.md)
 - [Erasure](erase.md)
+- [An erasure belongs to the value](erasure-by-value.md)
+- [Old sides: who may still decode after an erasure](old-sides.md)
 - [Erasures as lists in the witness](erasure-lists.md)
 - [Leases on decodes and names](leases.md)
 - [Which side of a change a failure is on](unknown-outcomes.md)
@@ -65,6 +70,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Stalls of a healthy load: queues, heirs, racks and probes](stalls.md)
 - [Moving work only when that finishes it sooner](moving-work.md)
 - [Catching up under small loads](catching-up.md)
+- [Copying a shard without reading its history](copy-by-peers.md)
 - [Healing after disks and neighbours fail](failed-disks.md)
 - [Starting 1,000 nodes at once](mass-start.md)
 - [Nodes that go by names](names.md)
@@ -83,6 +89,8 @@ A page describes the product as it was when the page was written, so its names a
 - [Output folders](output-folders.md)
 - [Retries, `forget` and fences](retries-and-fences.md)
 - [Making one Iceberg table match another](iceberg.md)
+- [Days that outlive their events](kept-days.md)
+- [A run publishes only what agrees with the metadata](tables-agree-with-their-metadata.md)
 - [Several columns, wrong columns and small files](several-columns.md)
 
 ## Writers, workers and clients
@@ -99,6 +107,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Tables of bitmaps, and SQL](bitmap-tables.md)
 - [Each bitmap cell names its dictionary](tags-in-cells.md)
 - [Questions that can only give 0](questions-that-give-zero.md)
+- [A question is answered as it was asked, or refused](questions-as-they-were-asked.md)
 - [What a table sums up](what-a-table-sums-up.md)
 
 ## Running and shipping
@@ -137,6 +146,7 @@ A page describes the product as it was when the page was written, so its names a
 - [Model-checking the protocol](model-check.md)
 - [Checking the promises on real processes](fault-checks.md)
 - [The promises, checked against a record](promises-checked.md)
+- [A second reading of the tests that changed after 0.7.0](second-reading.md)
 - [A quick suite](suite.md)
 - [What reading the code found](review.md)
 - [An independent review of the catalog's log](catalog-review.md)

@@ -60,7 +60,7 @@ class ArchitectureTest {
           | java\\.util\\.concurrent\\.CompletableFuture\\.(get|orTimeout|completeOnTimeout|delayedExecutor)
           | java\\..*Random\\..* | .*\\.(random|randomUUID|shuffle)
           | java\\.io\\.(File|FileInputStream|FileOutputStream|RandomAccessFile)\\..*
-          | java\\.nio\\.(file\\.Files|channels)\\..* | java\\.net\\..* | dev\\.permacode\\.net\\..*
+          | java\\.nio\\.(file\\.Files|channels)\\..* | java\\.net\\.(?!URLEncoder).* | dev\\.permacode\\.net\\..*
           | dev\\.permacode\\..*\\.(SystemScheduler|ReadsFirst|ProcessorShare|Compilers|LocalDisk|DirectDisk|FirstFormat)\\..*
           """,
           Pattern.COMMENTS);

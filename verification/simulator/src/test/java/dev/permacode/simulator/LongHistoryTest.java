@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +44,11 @@ class LongHistoryTest {
 
     /** Each version loads the value that its number gives. */
     History(int versions, IntFunction<String> value) {
-      super(new Scene(1, 3, 3, SHARDS, MEMORY_BYTES, true));
+      this(3, versions, value);
+    }
+
+    History(int nodes, int versions, IntFunction<String> value) {
+      super(new Scene(1, nodes, 3, SHARDS, MEMORY_BYTES, true));
       Scene.Client writer = scene.new Client();
       Dictionary ids = writer.open();
       for (int version = 0; version < versions; version++) {
@@ -127,21 +132,21 @@ class LongHistoryTest {
 
   @Test
   void aNodeThatMissedALoadServesTheVersionBeforeWithNoLeader() {
-    History history = new History(YOUNG, version -> "country-" + version % 3);
+    History history = new History(4, YOUNG, version -> "country-" + version % 20);
     Scene.Client reader = history.scene.new Client();
     Snapshot before = reader.call(it -> it.dictionary(History.IDS).latest());
-    Strings known = Strings.of(List.of("country-1", "country-2"));
-    Codes codes = reader.call(_ -> before.find(known));
-    Host late = history.scene.host(0);
+    Strings known = Strings.of(IntStream.range(1, 20).mapToObj(it -> "country-" + it).toList());
+    Host late = history.scene.host(3);
     late.losePower();
     history.call(it -> OperatedCluster.loadMany(it, History.IDS, "missed", 100));
+    history.scene.world.runFor(History.A_WHILE);
 
-    history.cluster.hosts().forEach(Host::losePower);
+    List.of(1, 2).forEach(voter -> history.scene.host(voter).losePower());
     late.startIfDown();
     history.scene.world.runFor(History.A_WHILE);
 
-    Codes again = reader.call(_ -> before.find(known));
-    assertThat(List.of(again.get(0), again.get(1))).containsExactly(codes.get(0), codes.get(1));
+    Codes codes = reader.call(_ -> before.find(known));
+    assertThat(IntStream.range(0, known.count())).allMatch(row -> codes.get(row) == row + 2);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.DictionaryInfo.State;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.testkit.KnownIssue;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,5 +55,44 @@ class AbsentFromAResumeTest extends OperatedCluster {
     KnownIssue.expectFailure(
         "dropped-dictionarys-resume-stops-loads-again",
         () -> assertThat(state).isEqualTo(State.OPEN));
+  }
+
+  @Test
+  void norIfItRemembersOnlyAResumeThatWasNeverConfirmed() throws Exception {
+    load(IDS, "apple");
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> old = scene.copyDisks();
+    // The witness fails once the resume is being logged, and so after its checks.
+    boolean[] isResuming = {true};
+    Host leader = cluster.leader().orElseThrow();
+    leader
+        .drive()
+        .beforeOperation(
+            (operation, name) -> {
+              if (isResuming[0] && operation.equals("sync") && name.startsWith(Host.CATALOG)) {
+                cluster.witness.detainSwaps();
+              }
+            });
+    Scene.Client operator = scene.new Client();
+    var unconfirmed = operator.start(it -> it.resume(IDS, 5));
+    scene.world.runFor(Duration.ofSeconds(3));
+    assertThat(unconfirmed).isNotDone();
+    operator.kill();
+    isResuming[0] = false;
+    Host away = scene.host(3);
+    away.losePower();
+    List.of(0, 1, 2).forEach(voter -> scene.host(voter).stopWith(old.get(voter)));
+    cluster.witness.endDetention();
+    List.of(0, 1, 2).forEach(voter -> scene.host(voter).startIfDown());
+    scene.world.runFor(A_WHILE);
+    call(it -> it.resume(IDS, 5));
+    assertThat(load(IDS, "banana")).isEqualTo(6);
+
+    away.startIfDown();
+    scene.world.runFor(A_WHILE);
+
+    State state = stateOf(IDS);
+    KnownIssue.expectFailure(
+        "unconfirmed-resume-stops-loads-again", () -> assertThat(state).isEqualTo(State.OPEN));
   }
 }

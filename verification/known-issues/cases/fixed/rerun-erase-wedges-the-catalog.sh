@@ -54,7 +54,7 @@ ok('init --timeout 100'); must(until(60, lambda s: clean(s) and len(s['nodes']) 
 ok('create d --shards 256 --replicas %d' % len(nodes)); ok('create other --shards 4 --replicas %d' % len(nodes)); ok('load other - --memory 320m', 'apple\n')
 erase = 'erase d - --confirm d --memory 320m --timeout 20 --no-wait', 'user-1-1\n'
 hours('d', 1, 24); ok(*erase); hours('d', 25, 66); seal()
-lost = [f for f in glob.glob('n*/catalog/sealed-*') if b'erase' in open(f, 'rb').read()]; must(sum(not f.endswith('.twin') for f in lost) == len(nodes), "the erasure's sealed file")
+lost = [f for f in glob.glob('n*/catalog/sealed-*') if all(word in open(f, 'rb').read() for word in (b'erase', b'hour-'))]; must(sum(not f.endswith('.twin') for f in lost) == len(nodes), "the erasure's sealed file")
 [os.remove(f) for f in lost]; say('--- Lost:', *lost); ok('load d - --memory 320m', 'user-67-1\n'); ok('load other - --memory 320m', 'banana\n')
 if not CONTROL: pc(*erase)
 end(15, *nodes); [node(i) for i in nodes]; say('--- Restarted.')

@@ -186,6 +186,8 @@ class PermissionsTest {
     } else if (type == NodeRequest.Decode.class) {
       return new NodeRequest.Decode(
           1, (Head) sample(Head.class), new int[1], new int[] {1}, PackedCodes.pack(new long[1]));
+    } else if (type == CatalogRequest.CheckErasedPairs.class) {
+      return new CatalogRequest.CheckErasedPairs(1, new long[0], List.of());
     } else if (type.isArray()) {
       return Array.newInstance(type.componentType(), type.componentType().isPrimitive() ? 1 : 0);
     } else if (type.isEnum()) {

@@ -99,13 +99,16 @@ class MovesAmongZonesTest {
 
   @Test
   void whenTwoZonesGrow() {
-    Zones zones = new Zones(1, 3, Settings.SELDOM);
-    zones.add(3);
-    zones.add(4);
-    zones.awaitRest();
+    // Which of a shard's two moves comes first depends on the order of the joins.
+    for (int seed = 1; seed <= 6; seed++) {
+      Zones zones = new Zones(seed, 3, Settings.SELDOM);
+      zones.add(3);
+      zones.add(4);
+      zones.awaitRest();
 
-    assertThat(zones.moves).hasSizeGreaterThanOrEqualTo(SHARDS);
-    assertThat(zones.crowded).isEmpty();
+      assertThat(zones.moves).hasSizeGreaterThanOrEqualTo(SHARDS);
+      assertThat(zones.crowded).as("seed %d", seed).isEmpty();
+    }
   }
 
   @Test

@@ -47,7 +47,7 @@ public final class Rights {
       LOAD  ONE     -       WORKER  Deliver WriteCodes Encode Assemble ReadOwn ChooseOwn FailOwn
       LOAD  ONE     decodes WORKER  Decode
       ADMIN ONE     -       NODE    Create Alter Rename Drop Replace HoldLoads PlanImport Erase CheckErased Resume
-      ADMIN ONE     -       NODE    Verify ListFiles CheckFile
+      ADMIN ONE     -       NODE    Verify ListFiles CheckFile ListErasedCodes CheckErasedPairs
       ADMIN ONE     -       NODE    ReadRecords NoteBackup BeginRestore ContinueRestore Feed
       ADMIN ONE     -       WORKER  ReadPairs
       ADMIN ONE     decodes NODE    Salvage

@@ -18,3 +18,7 @@ when it moves up or an open load gets further. Heartbeats don't count, or loads 
 **Test:** [The script](../../verification/known-issues/cases/fixed/loads-in-many-dictionaries-swamp-a-node.sh), in which all 512 must commit; `OpenLoadsTest`, `EntranceTest` and `SlowNodesTest`.
 
 **Cost:** Fewer than 1,024 loads may be open on small nodes. A writer that dies in line holds its place for 10 s. A client of 0.5.0, or one past the 4,096 in line, takes room as it finds it, and waits only for its `--timeout`.
+
+**Still open:** On a crowded machine the heap comes close to full in some runs, though every load commits. The script then counts 30 or more full collections that leave over 70% in use.
+It counted 52 in a run of the suite at aa266f57. In four runs side by side, after about 300 loads each, 1fa92428 had 73 and 0, and aa266f57 had 9 and 0. So the fixes since then are not the cause, which has not been traced.
+`KnownIssuesTest` takes that one outcome as an expected failure. A node that runs out of memory, or a load that fails, still fails the test.

@@ -60,3 +60,24 @@ The verdicts come from reading, except where a row says that something was run.
 | `StoppedDecodesTest` plays five more schedules, and keeps the old one. | Stricter. |
 
 `CatchUpTest`, `RefillTest` and `HealingPlants` had another reader. New tests were read only where they replace an old one.
+
+## Later changes
+
+The five planted bugs of tables that took any failure were mended, and the exclusion of a store that ignores conditions was taken out of the promises again. The other weaker rows above stand.
+
+Another reader read these, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `CatchUpTest` has two forms. | As strict. |
+| `OperatorsChangesTest` waits a second after its set-up. | It no longer fills the disks during the save of a `create`. Acceptable. |
+| `ArchitectureTest` allows `URLEncoder`. | Slightly looser. That class does no I/O. |
+| The script `rerun-erase-wedges-the-catalog` picks its sealed file by two words. | As strict. |
+| `HistoriesTest` excused a needless stop on seed 6. | Weaker. It is now an expected failure of its own, as the reader asked. |
+
+Nobody else has read these two.
+
+| Change | Why |
+|---|---|
+| `KnownIssuesTest` expects [a crowded heap](bugs/loads-in-many-dictionaries-swamp-a-node.md) in some runs of one script. | 1fa92428 shows it too on a busy machine. It is an excuse, and the bug is listed as open. |
+| `UpgradeTest` takes status 3 for an `upgrade` that is refused while a seed is down, if the message tells of a doubt. | `upgrade` is now a change like the others, and a try that got no answer leaves a doubt. |

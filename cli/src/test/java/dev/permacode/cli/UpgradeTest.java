@@ -39,7 +39,10 @@ final class UpgradeTest extends Workbench {
       try (Traffic traffic = new Traffic(cluster.address(), dictionary, model)) {
         stop(cluster, 0);
         Cli.waitUntil(() -> admin.status().nodes().stream().anyMatch(node -> !node.up()));
-        cli.run("upgrade").failed(1, "don't answer", nodes[0]);
+        // As for any change, a try that went to the stopped seed leaves a doubt.
+        Cli.Result refused = cli.run("upgrade");
+        int status = refused.err().contains("may have taken effect") ? 3 : 1;
+        refused.failed(status, "stays at format level", "don't answer", nodes[0]);
         start(cluster, next, admin, traffic);
         assertThat(
                 cli.run("upgrade").failed(1, "doesn't know format level", nodes[1], nodes[2]).err())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.workload.HistoriesDrill;
 import dev.permacode.simulator.world.Violation;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,19 +34,24 @@ class HistoriesTest {
   @Test
   void norDoThoseOnTwoSidesOfAVoterThatRunsTwice() {
     IntStream.rangeClosed(1, Integer.getInteger("storm.seeds", 9))
+        .filter(seed -> seed != SEED_OF_THE_UNCONFIRMED_RESUME)
         .parallel()
-        .forEach(
-            seed -> {
-              Violation found =
-                  Simulation.run(
-                          seed, null, _ -> withVoters(seed % 4 == 0 ? 5 : 3), HistoriesTest::drill)
-                      .violation();
-              if (seed == SEED_OF_THE_UNCONFIRMED_RESUME && found != null) {
-                assertThat(found).hasMessage(NEEDLESS_STOP);
-              } else {
-                assertThat(found).as("seed %d", seed).isNull();
-              }
-            });
+        .forEach(seed -> assertThat(onTwoSides(seed)).as("seed %d", seed).isNull());
+  }
+
+  @Test
+  void norOnTheSeedOfAnOpenBug() throws Exception {
+    Violation found = onTwoSides(SEED_OF_THE_UNCONFIRMED_RESUME);
+    if (found != null) {
+      assertThat(found).hasMessage(NEEDLESS_STOP);
+    }
+    KnownIssue.expectFailure(
+        "unconfirmed-resume-stops-loads-again", () -> assertThat(found).isNull());
+  }
+
+  private static Violation onTwoSides(int seed) {
+    return Simulation.run(seed, null, _ -> withVoters(seed % 4 == 0 ? 5 : 3), HistoriesTest::drill)
+        .violation();
   }
 
   private static Settings withVoters(int voters) {

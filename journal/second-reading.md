@@ -1,6 +1,6 @@
 # A second reading of the tests that changed
 
-A reader who wrote none of these changes compared the existing tests, checks, models and planted bugs at 1fa92428 with those at ff18fa61. The rules are those of the list of known bugs.
+A reader who wrote none of these changes compared the existing tests, checks, models and planted bugs at 1fa92428 with those at ff18fa61. The rules are those of the fixes: [1](known-codes.md), [3](erasure-by-value.md), [5](old-sides.md), [9](tables-agree-with-their-metadata.md), and [10 to 12](kept-days.md). K5 is [the store that ignores a condition](bugs/store-ignores-a-writes-condition.md), and K13 a refused run that dropped a rival's table.
 The verdicts come from reading, except where a row says that something was run.
 
 ## Weaker

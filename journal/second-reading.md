@@ -75,7 +75,7 @@ Another reader read these, and ran nothing.
 | The script `rerun-erase-wedges-the-catalog` picks its sealed file by two words. | As strict. |
 | `HistoriesTest` excused a needless stop on seed 6. | Weaker. It is now an expected failure of its own, as the reader asked. |
 
-Nobody else has read these two.
+A third reader found these two weaker, and they stand. The first also skips the script's last checks when it applies. The second would pass if that refusal were always called doubtful.
 
 | Change | Why |
 |---|---|
